@@ -1,7 +1,7 @@
 //! Legal holds. These always hold:
 //!
-//! 1. While a group has a hold, each value that a put, a delete or a timer ends is
-//!    [preserved] by the same commit. No rule, range delete or erasure applies.
+//! 1. While a group has a hold, each value that a commit ends is [preserved] by that commit, unless
+//!    `add`s both wrote and ended it under the hold. No rule or erasure applies.
 //! 2. A hold is set or removed only with a new tenure for its group's deed. Whatever changes a group's
 //!    keys rests on the deed that it read with the holds, so nothing that was made before applies after.
 //! 3. The holds of a part that does not serve never change. A take copies those of its seal.
@@ -176,10 +176,11 @@ impl Preserved {
         let (group, shard) = (stored(copy, group), copy.first_shard);
         let shelf = preserved::shelf(&group);
         let all = Scan { limit: PAGE.0, max_bytes: PAGE.1, ..Scan::prefix(shard, shelf.clone()) };
-        let page = scan(all.resume([&shelf[..], cursor].concat().into()))?;
+        // The count and the counters' keys lie before the first record.
+        let page = scan(all.resume([&shelf[..], cursor.max(b"0")].concat().into()))?;
         let mut found = Vec::new();
         for Item { key, mut value, version: ended } in page.entries {
-            if key == shelf || key.ends_with(&[REST]) {
+            if key.ends_with(&[REST]) {
                 continue;
             }
             if value.len() == limits::VALUE_BYTES {

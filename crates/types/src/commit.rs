@@ -201,7 +201,7 @@ pub enum Expect {
     /// This is checked before the caller's conditions.
     Once(Bytes),
     /// It is where a group under a legal hold [keeps](crate::preserved) the values that the commit
-    /// ends. Only a node adds this. It refuses range deletes and expiries as [`Held`](crate::Cause::Held).
+    /// ends. Only a node adds this. It refuses an erasure as [`Held`](crate::Cause::Held).
     Preserving,
 }
 

@@ -176,7 +176,7 @@ pub enum Cause {
     Closed,
     /// No node answered in time.
     Unreachable,
-    /// Its group is under a legal hold, and it would end values that cannot be preserved.
+    /// It would erase a group that is under a legal hold.
     Held,
 }
 

@@ -7,16 +7,17 @@
 //! | `COPY/GROUP!v` | The bytes of all the others, in decimal |
 //! | `COPY/GROUP!vENDED-PLACE` | A [`Record`], as far as a value can hold it |
 //! | The same and `+` | The rest of one that fills a value |
+//! | `COPY/GROUP!v#HASH+` | Nothing. While a key with that hash has the same version, `add`s wrote its value under the hold |
 
 use bytes::Bytes;
 
-use crate::stored::OWN;
+use crate::stored::{OWN, group_len};
 use crate::timers::{PLACE_DIGITS, spell};
 use crate::{Commit, Expect, Seq, ShardId, limits};
 
 /// What those keys have after their group.
 pub const SHELF: [u8; 2] = [OWN, b'v'];
-/// Ends the key of a record's rest.
+/// Ends each key there that begins no record.
 pub const REST: u8 = b'+';
 
 const _: () = assert!(limits::KEY_BYTES <= u16::MAX as usize);
@@ -56,6 +57,18 @@ pub fn shelf(group: &[u8]) -> Bytes {
 /// The key on `shelf` of the value at this `place` among those that commit `seq` ends.
 pub fn key(shelf: &[u8], seq: Seq, place: usize) -> Vec<u8> {
     [shelf, &spell(seq), format!("-{place:0PLACE_DIGITS$x}").as_bytes()].concat()
+}
+
+/// The length of a [`key`] of that `group`.
+pub fn key_len(group: &[u8]) -> usize {
+    group.len() + SHELF.len() + spell(0).len() + 1 + PLACE_DIGITS
+}
+
+/// The key whose version is that of the last `add` to the stored `counter` under its group's hold. A
+/// writer who could find two counters with one such key could end a value unpreserved.
+pub fn counter_key(counter: &[u8]) -> Vec<u8> {
+    let (group, rest) = counter.split_at(group_len(counter));
+    [group, &SHELF, b"#", &blake3::hash(rest).to_hex().as_bytes()[..40], &[REST]].concat()
 }
 
 /// The count that a [`shelf`] has as its `value`.

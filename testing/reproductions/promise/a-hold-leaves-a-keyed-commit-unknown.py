@@ -1,5 +1,6 @@
-"""A `delete_range` with an idempotency key, in a held group, must come to an end: it is refused, and
-a repeat applies nothing once the hold is gone. With `control` it has no key, and no repeat.
+"""A `delete_range` with an idempotency key, that ends more than a held group can preserve, must
+come to an end: it is a conflict, and a repeat applies nothing once the hold is gone. With `control` it
+has no key, and no repeat.
 """
 
 import http.client
@@ -9,7 +10,7 @@ import sys
 
 from pools import Pool
 
-from rig import endpoint, need, next_line, run, spawn, verdict
+from rig import endpoint, lines, need, next_line, run, spawn, verdict
 
 pool = Pool(partitions=1).form()
 acme, has_key = (*pool.at, "--group", "acme"), "control" not in sys.argv
@@ -26,10 +27,12 @@ def send() -> str:
     return f"{reply.status} {json.load(reply).get('error', 'saved')}"
 
 
+large = ({"ops": [{"op": "put", "key": f"m/2{n}", "value": "x" * (7 << 20)}]} for n in range(5))
+run("apply", *acme, stdin=lines(large))
 run("put", *acme, "m/1", "v")
 need(run("legal-hold", "set", *acme, "--name", "case", "--no-wait"), "no hold")
 answers = [send(), send()]
 run("legal-hold", "remove", *acme, "--name", "case")
 answers += [send()] if has_key else []
 is_kept = run("get", *acme, "m/1")[0]["value"] == "v" if len(set(answers)) == 1 else False
-verdict(is_kept and answers[0] == "423 refused", f"its tries are answered {answers}")
+verdict(is_kept and answers[0] == "409 conflict", f"its tries are answered {answers}")

@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 
-use shardroot_types::{Bytes, Conflict, Place, once};
+use shardroot_types::{Bytes, Conflict, Place, once, preserved};
 
 use super::blanks::{Facts, ahead_of};
 use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
-use super::preserve;
+use super::preserve::{self, Sweep};
 use super::tally::Tally;
 use crate::catalog::Handover;
 use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
 use crate::deed::check_tenure;
 use crate::format::entry::LoggedOp;
 use crate::table::Moment;
-use crate::{Cause, CommitError, Condition, DEEDS_SHARD, Error, Expect, Seq, ShardId, Versioned};
+use crate::{
+    Cause, CommitError, Condition, DEEDS_SHARD, Error, Expect, Page, Scan, Seq, ShardId, Versioned,
+};
 
 /// The most characters in a counter.
 pub(super) const COUNTER_BYTES: usize = 20;
@@ -34,6 +36,8 @@ pub(super) struct Request {
 /// The state that all earlier commits leave.
 pub(super) trait Earlier {
     fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Result<Option<Stored<'_>>, Stop>;
+
+    fn scan(&mut self, scan: &Scan) -> Result<Page, Stop>;
 
     /// The highest number under `prefix`, if it is `seq` or more.
     fn last_number(
@@ -98,6 +102,28 @@ impl Request {
         self.conditions.iter().map(|it| (it.shard, &it.key[..], need_of(it))).chain(by_ops)
     }
 
+    /// What a hold has it read beside those: its counters' own keys, and its ranges.
+    pub fn held_reads(&self) -> (Vec<(ShardId, Vec<u8>)>, Vec<Scan>) {
+        let Some(shelf) = self.shelf() else { return <_>::default() };
+        let counters = self.ops.ops().filter_map(|(_, op)| match op {
+            Asked::Add { key, .. } => Some((shelf.shard, preserved::counter_key(key))),
+            _ => None,
+        });
+        (counters.collect(), self.ops.ops().filter_map(Sweep::of).map(|it| it.scan).collect())
+    }
+
+    /// Whether its sender knows that stored keys can fail it. What a node adds, it does not know of.
+    pub fn may_fail_as_foreseen(&self) -> bool {
+        let is_own = |it: &Condition| !matches!(it.expect, Expect::Tenure(_) | Expect::Preserving);
+        self.skip_unchanged
+            || self.conditions.iter().any(is_own)
+            || self.ops.ops().any(|(_, op)| matches!(op, Asked::Add { .. }))
+    }
+
+    fn shelf(&self) -> Option<&Condition> {
+        self.conditions.iter().find(|it| it.expect == Expect::Preserving)
+    }
+
     /// The shard and prefix of each of its appends.
     pub fn appends(&self) -> impl Iterator<Item = (ShardId, &[u8])> {
         self.ops_to_resolve().filter_map(|(shard, op)| match op {
@@ -141,10 +167,8 @@ impl Request {
         if !self.is_held {
             return self.fill((seq, now), (is_pooled, is_keyed), earlier);
         }
-        preserve::check(&self.ops)?;
         let logged = self.fill((seq, now), (is_pooled, is_keyed), earlier)?;
-        let shelf = self.conditions.iter().find(|it| it.expect == Expect::Preserving);
-        preserve::preserve((&self.ops, logged), (shelf.expect("it is held"), seq), earlier)
+        preserve::preserve((&self.ops, logged), (self.shelf().expect("it is held"), seq), earlier)
     }
 
     /// The entries that its operations come to.
@@ -391,7 +415,7 @@ fn need_of(condition: &Condition) -> Need {
     }
 }
 
-fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
+pub(super) fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
     // Thousands of verdicts are kept for retries, each with its message.
     const QUOTED: usize = 128;
     let is_cut = key.len() > QUOTED;

@@ -204,17 +204,17 @@ impl Legal {
 
     fn write(&mut self, storm: &mut Storm, owner: &Owner) {
         let asked = self.invent();
-        let is_blind = matches!(asked.ops[0], Op::DeleteRange { .. } | Op::Expire { .. });
+        let is_erasure = asked.is_erasure();
         let (commit, is_held) = (self.placed(owner, asked), !self.last.holds.is_empty());
         if self.rng.u8(..5) == 0 {
             return self.strays.push((owner.survey.site, commit));
         }
         match self.save(storm, owner.survey.site, commit) {
             Some(Err(CommitError::Refused(Cause::Held, _))) => {
-                assert!(is_held && is_blind);
+                assert!(is_held && is_erasure);
                 storm.count("refused as held");
             }
-            Some(Ok(_)) => assert!(!(is_held && is_blind)),
+            Some(Ok(_)) => assert!(!(is_held && is_erasure)),
             _ => {}
         }
     }
@@ -394,6 +394,57 @@ fn neither_a_counter_nor_an_unchanged_value_is_preserved() {
 }
 
 #[test]
+fn an_add_preserves_any_value_that_adds_did_not_write_under_the_hold() {
+    let (mut storm, mut legal) = (founded(), Legal::new(0, true));
+    let add = |by| Commit::new().add(1, COUNTER, by);
+    legal.must(&mut storm, add(1));
+    legal.hold(&mut storm, true);
+    let put_and_add = Commit::new().put(1, COUNTER, "40").add(1, COUNTER, 1);
+    for commit in [add(1), add(1), Commit::new().put(1, COUNTER, "20"), add(1), put_and_add, add(1)]
+    {
+        legal.must(&mut storm, commit);
+    }
+    assert_eq!(Legal::values(&legal.last.preserved), ["1", "20", "21", "3", "41"]);
+    legal.hold(&mut storm, false);
+    legal.hold(&mut storm, true);
+    legal.must(&mut storm, add(1));
+    assert_eq!(Legal::values(&legal.last.preserved), ["42"]);
+}
+
+#[test]
+fn a_range_delete_and_an_expiry_preserve_just_what_they_end() {
+    let (mut storm, mut legal) = held();
+    let put_all =
+        |keys: &[&'static str]| keys.iter().fold(Commit::new(), |all, it| all.put(1, *it, *it));
+    legal.must(&mut storm, put_all(&["a/1", "a/2", "b/1/m/", "b/1/n/", "c/1"]).put(2, "a/1", "x"));
+    let before_seq = legal.must(&mut storm, put_all(&["b/2/m/", "c/2"]));
+    let old =
+        Op::DeleteRange { shard: 1, start: "c".into(), end: None, before_seq: Some(before_seq) };
+    let commit = put_all(&["a/3"]).delete(1, "a/1").delete_prefix(1, "a/").delete_prefix(1, "a/2");
+    let expiry = Op::Expire { shard: 1, pattern: "b/*/m/".into(), before_seq };
+    legal.must(&mut storm, commit.op(old).op(expiry));
+    assert_eq!(Legal::values(&legal.last.preserved), ["a/1", "a/2", "b/1/m/", "c/1"]);
+    assert_eq!(Legal::values(&legal.last.live), ["b/1/n/", "b/2/m/", "c/2", "x"]);
+}
+
+#[test]
+fn a_range_delete_preserves_many_pages_from_the_disk_and_what_its_own_batch_has_put() {
+    let (mut storm, mut legal) = held();
+    let all = (0..3000).fold(Commit::new(), |all, it| all.put(1, it.to_string(), vec![1; 1000]));
+    legal.must(&mut storm, all);
+    let index = legal.last.partition as usize;
+    storm.partitions[index].store.compact(None).unwrap();
+    storm.partitions[index].crash();
+    let owner = legal.find(&storm).unwrap();
+    for commit in [Commit::new().put(1, "last", ""), Commit::new().delete_prefix(1, "")] {
+        owner.store.submit(legal.placed(&owner, commit), |it| _ = it.unwrap());
+    }
+    storm.world.run_for(10 * SECOND);
+    let look = legal.look(&owner);
+    assert_eq!([look.live.len(), look.preserved.len()], [0, 3001]);
+}
+
+#[test]
 fn a_put_whose_key_has_a_blank_preserves_beside_an_append_or_an_add() {
     for beside in
         [Commit::new().append(1, "m/", ""), Commit::new().add(1, format!("m/{:020}", 9001), 1)]
@@ -445,7 +496,7 @@ fn no_hold_preserves_an_idempotency_key() {
 fn a_hold_refuses_a_keyed_commit_for_good() {
     let (mut storm, mut legal) = held();
     legal.must(&mut storm, Commit::new().put(1, "k", "v"));
-    let commit = Commit::new().delete_prefix(1, "").in_group(legal.group.clone());
+    let commit = Commit::erasing(legal.group.clone());
     let attempt = || Attempt::new(commit.clone(), "key".into()).unwrap();
     let end = |storm: &mut _, legal: &mut Legal, mut attempt: Attempt| loop {
         let outcome = legal.try_to(storm, Commit { group: None, ..attempt.next() });
@@ -524,7 +575,10 @@ fn the_largest_values_are_preserved_whole_and_their_timers_take_turns() {
     let keys = || (0..5).map(|it: u8| (it.to_string(), vec![it; limits::VALUE_BYTES]));
     keys().for_each(|(key, value)| _ = legal.must(&mut storm, Commit::new().put(1, key, value)));
     let at_once = keys().fold(Commit::new(), |all, it| all.delete(1, it.0));
-    assert!(is_refused(legal.try_to(&mut storm, at_once), Cause::Held));
+    for commit in [at_once, Commit::new().delete_prefix(1, "")] {
+        let Err(CommitError::Conflict(why)) = legal.try_to(&mut storm, commit) else { panic!() };
+        assert!(why.ends_with("split it") && !why.contains("hold"), "{why}");
+    }
     legal.must(&mut storm, keys().fold(Commit::new(), |all, it| all.delete_after(1, it.0, SECOND)));
     legal.wait(&mut storm);
     assert_eq!([legal.last.live.len(), legal.last.preserved.len()], [0, 5]);

@@ -7,7 +7,7 @@ use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Earlier, Need, Stop, Stored};
 use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
-use crate::{CommitError, Result, Seq, ShardId, Versioned, limits};
+use crate::{CommitError, Page, Result, Scan, Seq, ShardId, Versioned, limits};
 
 /// A commit that misses more keys than this is a bulk load's, and they will not be read again.
 const MOST_OFFERS: usize = 1024;
@@ -54,6 +54,11 @@ impl Earlier for CommitReads<'_> {
         Ok(stored)
     }
 
+    fn scan(&mut self, scan: &Scan) -> Result<Page, Stop> {
+        self.sequencer.show(self.pipeline, scan.shard);
+        self.trees.scan(scan)
+    }
+
     fn last_number(
         &mut self,
         shard: ShardId,
@@ -82,6 +87,12 @@ impl<'a> TreeReader<'a> {
         let found = self.found(self.shared.tree(shard).get(forest, key, Seq::MAX, self.reach))?;
         self.count(found.as_ref().map_or(0, |found| found.value.len()))?;
         Ok(found)
+    }
+
+    /// Its caller bounds what it reads.
+    pub fn scan(&self, scan: &Scan) -> Result<Page, Stop> {
+        let tree = self.shared.tree(scan.shard);
+        self.found(tree.scan(&self.shared.forest, scan, Seq::MAX, self.reach))
     }
 
     /// Fails once the commit has read too much. Cached keys count too, so that what is cached

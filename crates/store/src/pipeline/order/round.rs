@@ -261,7 +261,8 @@ impl<'a> Round<'a> {
         }
         // A client that sends on behind one that reads no key has not foreseen its failure, and the
         // listing of its number may be left out. So it holds back other names as a refusal does.
-        let is_unforeseen = verdict.is_rejection() && !pending.reads_keys();
+        let is_unforeseen =
+            verdict.is_rejection() && !pending.request.iter().any(Request::may_fail_as_foreseen);
         let may_run_later = |id| !is_only_looked_up && self.may_be_refused(id, &verdict);
         if is_unforeseen || id.is_some_and(may_run_later) {
             pending.reply.note_refusal();
@@ -471,12 +472,6 @@ impl Verdict {
     /// Whether the commit failed by what it asks, which a change of the store may make possible.
     fn is_rejection(&self) -> bool {
         matches!(self, Self::Failed(CommitError::Conflict(_) | CommitError::Invalid(_)))
-    }
-}
-
-impl Pending {
-    fn reads_keys(&self) -> bool {
-        self.request.iter().flat_map(Request::keys_read).next().is_some()
     }
 }
 

@@ -13,10 +13,10 @@ use super::reads::TreeReader;
 use super::turns::{LONGEST, Turns};
 use crate::env::Pool;
 use crate::pipeline::Pipeline;
-use crate::pipeline::resolve::{Request, Stop, Stored};
+use crate::pipeline::resolve::{Need, Request, Stop, Stored};
 use crate::shared::Shared;
 use crate::tree::{Reach, Tree};
-use crate::{Seq, ShardId};
+use crate::{Scan, Seq, ShardId, limits};
 
 /// The errands that share a thread, and whose requests reach the disk together.
 const TOGETHER: usize = 32;
@@ -29,6 +29,8 @@ pub(crate) struct Errand {
     keys: Vec<(ShardId, Vec<u8>, Awaited)>,
     /// The prefixes of its appends, each with the `seq` that it would have had.
     prefixes: Vec<(ShardId, Vec<u8>, Seq)>,
+    /// The ranges whose values it must preserve.
+    scans: Vec<Scan>,
     reads_expiry: bool,
     pub is_done: Arc<AtomicBool>,
 }
@@ -37,7 +39,10 @@ impl Sequencer {
     /// What `request` would read that is not known here, if anything.
     pub(super) fn errand_for(&mut self, pipeline: &Pipeline, request: &Request) -> Option<Errand> {
         let (mut keys, mut prefixes) = (Vec::new(), Vec::new());
-        for (shard, key, need) in request.keys_read() {
+        let (counters, scans) = request.held_reads();
+        scans.iter().for_each(|scan| self.show(pipeline, scan.shard));
+        let counters = counters.iter().map(|(shard, key)| (*shard, &key[..], Need::Version));
+        for (shard, key, need) in request.keys_read().chain(counters) {
             if self.keys.get(shard, key, need).is_none() {
                 self.show(pipeline, shard);
                 keys.push((shard, key.to_vec(), self.keys.expect(shard, key)));
@@ -50,8 +55,9 @@ impl Sequencer {
             }
         }
         let reads_expiry = request.ops.has_rules || request.ops.has_loads;
-        let has_work = !keys.is_empty() || !prefixes.is_empty() || reads_expiry;
-        has_work.then(|| Errand { keys, prefixes, reads_expiry, is_done: Arc::default() })
+        let has_work =
+            !keys.is_empty() || !prefixes.is_empty() || !scans.is_empty() || reads_expiry;
+        has_work.then(|| Errand { keys, prefixes, scans, reads_expiry, is_done: Arc::default() })
     }
 }
 
@@ -63,6 +69,7 @@ impl Errand {
     /// The order stage meets any error again, and answers with it.
     fn run(&self, trees: &mut TreeReader<'_>) {
         let _ = self.read_keys(trees);
+        let _ = self.read_ranges(trees);
         if self.reads_expiry {
             let _ = trees.get(RULES_SHARD, &[]);
         }
@@ -70,7 +77,9 @@ impl Errand {
 
     /// Does all of it on a ring, or says that it cannot.
     fn try_on_ring(&self, shared: &Shared) -> bool {
-        !self.reads_expiry && self.read_keys(&mut TreeReader::new(shared, Reach::Ring)).is_ok()
+        !self.reads_expiry
+            && self.scans.is_empty()
+            && self.read_keys(&mut TreeReader::new(shared, Reach::Ring)).is_ok()
     }
 
     fn read_keys(&self, trees: &mut TreeReader<'_>) -> Result<(), Stop> {
@@ -81,6 +90,17 @@ impl Errand {
         // These answers are not kept, since the next put may change them. Their blocks are.
         for (shard, prefix, seq) in &self.prefixes {
             trees.last_number(*shard, prefix, *seq)?;
+        }
+        Ok(())
+    }
+
+    /// These answers are not kept either. It reads no more than a commit can preserve.
+    fn read_ranges(&self, trees: &TreeReader<'_>) -> Result<(), Stop> {
+        let (mut left, mut bytes) = (self.scans.clone(), 0);
+        while let Some(scan) = left.pop().filter(|_| bytes < limits::COMMIT_BYTES) {
+            let page = trees.scan(&scan)?;
+            bytes += page.entries.iter().map(|it| it.key.len() + it.value.len()).sum::<usize>();
+            left.extend(page.cursor.map(|it| scan.resume(it)));
         }
         Ok(())
     }
