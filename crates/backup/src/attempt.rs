@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// One in so many backups uses no shared pack that has anything dead, so that deleted values go with
-/// no purge. It is a day at the default period.
+/// no compaction on request. It is a day at the default period.
 const REPACK_EVERY: u64 = 96;
 /// A full backup that has copied nothing for this many microseconds is given up, and prunes take its packs.
 const FULL_PATIENCE: u64 = 86_400_000_000;
@@ -60,8 +60,8 @@ pub struct Progress {
     /// The purge mark and the copy that the last try saw.
     marks: (Option<u64>, u64),
     damaged: BTreeSet<PackId>,
-    /// A purge's mark, and the packs that were there when it was first seen.
-    before_purge: Option<(Option<u64>, BTreeSet<PackId>)>,
+    /// The last erasure, and the packs that were there when it was first seen.
+    before_erasure: Option<(Erasure, BTreeSet<PackId>)>,
     /// The number that a full backup names its packs for, and the place's last full one by then.
     full: Option<(u64, u64)>,
     /// The backup that the store was seen to go on from. It may have dropped that history since.
@@ -69,6 +69,9 @@ pub struct Progress {
     /// The store was given time to reach the place's newest backup, and did not.
     pub is_behind: bool,
 }
+
+/// A purge's mark, and the [`Image::compactions`].
+type Erasure = (Option<u64>, (u64, usize));
 
 /// What a try found in the place and the directory.
 struct Scene {
@@ -93,6 +96,8 @@ struct Scene {
     copy: u64,
     /// The place may have values that the store has been purged of since.
     was_purged: bool,
+    /// Or that a compaction on request has removed.
+    was_compacted: bool,
 }
 
 impl Progress {
@@ -206,6 +211,8 @@ impl Attempt<'_> {
             // An unfinished first backup may have left packs. Only a replica is ever rebuilt.
             None => snapshot.catalog().overview.replicated && history::start(&snapshot)? > 0,
         };
+        let none = Image::empty(snapshot.info());
+        let was_compacted = image.unwrap_or(&none).is_compacted_in(snapshot.catalog());
         let last_full = match &last {
             Some(last) if noted.is_some() && last.number == numbers.newest() => last.last_full(),
             _ => numbers.last_full(place),
@@ -226,6 +233,7 @@ impl Attempt<'_> {
             purge,
             copy,
             was_purged,
+            was_compacted,
         }))
     }
 
@@ -235,7 +243,7 @@ impl Attempt<'_> {
         let is_repeat = |base: &&Record| {
             let same_owner = (base.owner, base.hardware) == (Some(*owner), scene.hardware)
                 || !self.scope.take_over;
-            let is_wanted_anew = self.scope.full || scene.was_purged;
+            let is_wanted_anew = self.scope.full || scene.was_purged || scene.was_compacted;
             (base.head, base.label()) == (snapshot.head(), owner.label)
                 && same_owner
                 && !is_wanted_anew
@@ -406,10 +414,11 @@ impl Attempt<'_> {
             false => pack.backup == newest + 1,
         };
         held.add_lists(progress.unfinished.read(self.place, stock, ours, full)?);
-        if scene.was_purged || scene.number().is_multiple_of(REPACK_EVERY) {
-            progress.before_purge.take_if(|(mark, _)| *mark != scene.purge);
-            let all = || (scene.purge, stock.0.keys().copied().collect());
-            let (_, old) = progress.before_purge.get_or_insert_with(all);
+        if scene.was_purged || scene.was_compacted || scene.number().is_multiple_of(REPACK_EVERY) {
+            let erasure = (scene.purge, image.compactions());
+            progress.before_erasure.take_if(|(seen, _)| *seen != erasure);
+            let all = || (erasure, stock.0.keys().copied().collect());
+            let (_, old) = progress.before_erasure.get_or_insert_with(all);
             // To use one chunk of a pack is to keep all that shares it.
             let live = held.wholly_live(self.place, stock, image)?;
             let is_suspect = |pack| old.contains(&pack) && !live.contains(&pack);

@@ -275,13 +275,13 @@ impl Ledger {
         self.catalog.position().index >= self.last_compaction
     }
 
-    /// Records a compaction of the chosen shards that no log has ordered, as of the last record.
-    pub fn note_compaction(&mut self, is_chosen: impl Fn(ShardId) -> bool, is_owed: bool) {
+    /// Records that the chosen shards owe a compaction that no log has ordered, as of the last record.
+    pub fn note_compaction(&mut self, is_chosen: impl Fn(ShardId) -> bool) {
         let index = self.catalog.position().index;
         let filled =
             self.catalog.written().filter(|(shard, it)| it.bytes() > 0 && is_chosen(*shard));
         for (shard, last) in Vec::from_iter(filled.map(|(shard, it)| (shard, it.compaction))) {
-            let compaction = Compaction { index, is_owed: is_owed || last.is_owed };
+            let compaction = Compaction { index, is_owed: true };
             if compaction != last {
                 self.catalog.shard_mut(shard).compaction = compaction;
                 self.version += 1;

@@ -301,6 +301,31 @@ fn a_take_over_that_fails_does_not_hide_a_missing_record() {
 }
 
 #[test]
+fn the_first_backup_after_a_compaction_needs_nothing_that_has_the_value_even_if_idle() {
+    for is_owed_first in [false, true] {
+        let (mut subject, secret) = (Subject::new(1, 64), noise(7, 600));
+        let (place, work) = (subject.folder(), Work { jobs: 1, ..Work::default() });
+        let back_up =
+            |it: &Subject| backup(it.snapshot(), &place, NO_HISTORY, &work).unwrap().number;
+        let others = (1..64).fold(Commit::new(), |all, shard| all.put(shard, "stays", "v"));
+        subject.commit(others.put(0, "secret", secret.clone()));
+        subject.store.compact(None).unwrap();
+        subject.commit(Commit::new().delete(0, "secret"));
+        if is_owed_first {
+            subject.store.defer_compactions(true);
+            subject.store.owe_compaction(&[0].into()).unwrap();
+        }
+        back_up(&subject);
+        assert!(holds(&subject.path("place"), &secret));
+        subject.store.compact(Some(0)).unwrap();
+        assert_eq!([back_up(&subject), back_up(&subject)], [2, 2]);
+        prune(&place, keep(1), false).unwrap();
+        assert!(!holds(&subject.path("place"), &secret));
+        subject.try_restore(&place, None).unwrap();
+    }
+}
+
+#[test]
 fn a_deleted_value_leaves_a_shared_pack_with_no_purge() {
     let (mut subject, secret) = (Subject::new(1, 64), noise(7, 600));
     let place = subject.folder();

@@ -1,5 +1,7 @@
 //! What an image says: a catalog, and the blobs that hold its shards.
 
+use std::collections::BTreeSet;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -107,6 +109,22 @@ impl Image {
     pub fn compacted_since(&self, index: u64) -> impl Iterator<Item = ShardId> {
         let written = self.catalog.written();
         written.filter(move |(_, it)| it.compaction.index > index).map(|(shard, _)| shard)
+    }
+
+    /// The index of its last order to compact, and how many shards still owe one.
+    pub fn compactions(&self) -> (u64, usize) {
+        let orders = self.catalog.written().map(|(_, it)| it.compaction);
+        orders.fold((0, 0), |(last, owed), it| (it.index.max(last), owed + usize::from(it.is_owed)))
+    }
+
+    /// Whether a compaction on request may have removed values that it has, by the time of `later`.
+    pub fn is_compacted_in(&self, later: &Catalog) -> bool {
+        let order = |shard| self.catalog.shard(shard).compaction;
+        let mut orders = later.written().map(|(shard, it)| (shard, it.compaction.index));
+        let name = |blob: Blob| order(blob.shard).is_owed.then_some((blob.shard, blob.id));
+        let kept = BTreeSet::from_iter(blobs_of(later).filter_map(name));
+        orders.any(|(shard, index)| ![0, order(shard).index].contains(&index))
+            || self.blobs().filter_map(name).any(|it| !kept.contains(&it))
     }
 
     /// The term of its last record.

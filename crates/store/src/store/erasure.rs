@@ -76,11 +76,14 @@ impl Store {
     /// read the one before it.
     pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
         self.reporting(shard, |is_chosen| {
-            // Its backups then tell a restore of it. A replica's have its log's orders.
+            let core = &self.core;
+            // Its backups then tell a restore of it, and see when it has ended. A replica's have its
+            // log's orders.
             if !self.is_replica() {
-                self.core.ledger.lock().note_compaction(is_chosen, false);
+                core.ledger.lock().note_compaction(is_chosen);
             }
-            self.core.env.block_on(self.core.claim(usize::MAX, |it, _, _| is_chosen(it)).compact())
+            core.env.block_on(core.claim(usize::MAX, |it, _, _| is_chosen(it)).compact())?;
+            if self.is_replica() { Ok(()) } else { self.checkpoint() }
         })
     }
 
@@ -126,7 +129,7 @@ impl Store {
     /// Has this store, which has no copies yet, compact `shards` once it is next opened.
     #[doc(hidden)]
     pub fn owe_compaction(&self, shards: &BTreeSet<ShardId>) -> Result<()> {
-        self.core.ledger.lock().note_compaction(|shard| shards.contains(&shard), true);
+        self.core.ledger.lock().note_compaction(|shard| shards.contains(&shard));
         self.checkpoint()
     }
 
