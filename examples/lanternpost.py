@@ -15,9 +15,10 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import islice
 
 import shardroot
-from shardroot import Client, Commit, Conflict, Get, GroupChange, Put, Scan, Tls
+from shardroot import Client, Commit, Conflict, Delete, Get, GroupChange, Put, Scan, Tls
 
 
 @dataclass(frozen=True)
@@ -102,12 +103,13 @@ class Lanternpost:
         ], page.cursor
 
     def listen(self, user: str, chat: str) -> Iterator[Message]:
-        """Each message that is sent, edited or deleted after this call."""
+        """Each message that is sent, edited, deleted or dropped after this call."""
         feed = self.home(user).follow(lanes=[f"c/{chat}"])
         next(feed)
         changes = (it for batch in feed for it in batch.events if isinstance(it, GroupChange))
-        puts = (op for change in changes for _, op in change.ops if isinstance(op, Put))
-        return (parse(chat, op.key[2:], op.value) for op in puts if op.key.startswith(b"t/"))
+        ops = (op for change in changes for _, op in change.ops if isinstance(op, Put | Delete))
+        texts = ((op.key, op.value if isinstance(op, Put) else b"") for op in ops)
+        return (parse(chat, key[2:], text) for key, text in texts if key.startswith(b"t/"))
 
     def unread(self, user: str, chat: str) -> int:
         counter = self.home(user).get(f"u/{user}", chat)
@@ -119,8 +121,16 @@ class Lanternpost:
     def expire(self, chat: str, seconds: float) -> None:
         """Drops, from every copy of the chat, the messages that came there so long ago."""
         for group in map(self.client.group, set(map(workspace, chat.split("+")))):
-            kept = group.seq_older_than(seconds) + 1
-            group.commit(Commit().delete_range(f"c/{chat}", "", None, before_seq=kept))
+            lane, kept = f"c/{chat}", group.seq_older_than(seconds) + 1
+            # An edit renews only the text, so that goes by its place in the chat.
+            old = (it for it in group.entries(Scan.prefix(lane, "m/")) if it.version < kept)
+            while some := list(islice(old, 1000)):
+                commit = Commit()
+                for entry in some:
+                    commit.delete(lane, entry.key).delete(lane, b"t/" + entry.value)
+                group.commit(commit)
+            # A letter may have brought an edit of a message that was dropped.
+            group.commit(Commit().delete_range(lane, "t/", "t0", before_seq=kept))
 
 
 def tour(service: Lanternpost) -> None:

@@ -95,6 +95,17 @@ def test_a_moved_chat_is_edited_and_does_not_expire_early(cluster, service):
     eventually(lambda: texts(service, MAX) == ["m0", "edited"])
 
 
+def test_an_edited_message_expires_whole_and_its_listeners_hear_of_it(service, monkeypatch):
+    service.send(Message(ADA, ADA, "1", "old"))
+    sent = service.home(ADA).get(f"c/{ADA}", f"t/{ADA}/1").version
+    service.edit(Message(ADA, ADA, "1", "edited"))
+    arrivals = service.listen(ADA, ADA)
+    monkeypatch.setattr(type(service.client), "seq_older_than", lambda *_: sent)
+    service.expire(ADA, 3600)
+    assert not service.home(ADA).scan(Scan.prefix(f"c/{ADA}", "")).entries
+    assert next(arrivals) == Message(ADA, ADA, "1")
+
+
 def test_a_letter_that_its_receiver_cannot_take_is_set_aside(service):
     service.home(MAX).commit(Commit().put(f"u/{MAX}", f"{MAX}+{ADA}", "no number"))
     service.send(Message(f"{MAX}+{ADA}", ADA, "0", "unfit" + "é" * 520_000))

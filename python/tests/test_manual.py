@@ -13,7 +13,7 @@ from types import SimpleNamespace
 import pytest
 
 import shardroot
-from conftest import SHARDROOT, Cluster, eventually
+from conftest import SHARDROOT, Cluster, eventually, run
 from shardroot import Client, Commit, Scan
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -132,7 +132,7 @@ def test_the_chat_recipes_make_a_chat_service(pool):
     assert texts(acme, "general") == ["A"]
 
     chat.keep_for(acme, days=30)
-    chat.send_secret(acme, "general", "ann", "psst", seconds=1)
+    chat.send(acme, "general", "ann", "e", "psst", seconds=1)
     news, feed = [], chat.live(acme, "general", cursor)
     eventually(lambda: news.extend(next(feed)[0]) or len(news) >= 6)
     assert [message and message["text"] for _, message in news] == [
@@ -147,6 +147,74 @@ def test_the_chat_recipes_make_a_chat_service(pool):
     chat.send_across(acme, "shared", "ann", "hello", "zeta", "zoe")
     eventually(lambda: texts(pool.group("zeta"), "shared") == ["hello"])
     assert chat.chats(pool.group("zeta"), "zoe") == [("shared", 1)]
+
+
+def test_the_chat_recipes_work_together_with_holds_rules_and_timers(processes, tmp_path):
+    addrs = Cluster(processes, tmp_path, 1, "--groups").addrs
+    chat, shown = defined_by("building/chat.md"), {}
+
+    def admin(*words):
+        return run(SHARDROOT, *words, "--addr", addrs, "--group", "acme")
+
+    def device_comes_to_show(*texts):
+        for name, message in next(feed)[0]:
+            if name == "reload":
+                shown.clear()
+                shown.update(chat.history(acme, "9"))
+            else:
+                shown[name] = message
+        return [it["text"] for _, it in sorted(shown.items()) if it] == list(texts)
+
+    def indexed():
+        return acme.scan(Scan.prefix("u/ann", "wrote/")).entries
+
+    with Client(addrs) as client:
+        acme = client.group("acme")
+        for user in "ann", "bob":
+            chat.join(acme, "9", user)
+        admin("legal-hold", "set", "--name", "case")
+        feed = chat.live(acme, "9")
+        next(feed)
+        chat.keep_for(acme, days=1 / 86_400)  # The hold pauses it.
+
+        first, second = (chat.send(acme, "9", "ann", it, it) for it in ("first", "second"))
+        chat.edit(acme, "9", first, "ann", "edited")
+        assert indexed()[0].version == acme.get("c/9", f"m/{first}").version
+        chat.reply(acme, "9", second, "bob", "reply")
+        with pytest.raises(PermissionError):
+            chat.delete(acme, "9", second, "bob")
+        chat.delete(acme, "9", second, "ann")
+        chat.mark_read(acme, "9", "bob", first)
+        assert chat.chats(acme, "bob") == [("9", 0)]
+
+        chat.send(acme, "9", "ann", "token", "secret", seconds=1)
+        eventually(lambda: len(indexed()) == 1)
+        eventually(lambda: device_comes_to_show("edited") and len(shown) == 3)
+        chat.mark_read(acme, "9", "bob")
+        assert chat.chats(acme, "bob") == [("9", 1)]
+        kept = admin("dump", "--preserved", "--lane", "c/9")
+        assert all(it in str(kept) for it in ("first", "second", "reply", "secret"))
+
+        admin("legal-hold", "remove", "--name", "case")
+        eventually(device_comes_to_show)
+        eventually(lambda: not indexed())
+        chat.mark_read(acme, "9", "bob")
+        assert chat.chats(acme, "bob") == [("9", 0)]
+
+        chat.keep_for(acme, days=30)
+        chat.send_across(acme, "9", "ann", "last", "zeta", "zoe")
+        eventually(lambda: device_comes_to_show("last"))
+        acme.erase()
+        eventually(device_comes_to_show)
+
+
+def test_the_chat_recipes_list_any_number_of_chats(pool):
+    chat, acme, commit = defined_by("building/chat.md"), pool.group("acme"), Commit()
+    names = [f"{number:0200}" for number in range(10_000)]
+    for name in names:
+        commit.put("u/ann", f"chats/{name}", name[-20:]).add("u/ann", f"unread/{name}", 1)
+    acme.commit(commit)
+    assert chat.chats(acme, "ann") == [(name, 1) for name in reversed(names)]
 
 
 def test_the_retries_apply_a_commit_once(pool):
