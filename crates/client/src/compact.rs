@@ -30,6 +30,17 @@ impl Client {
         &self,
         shard: Option<ShardId>,
     ) -> Result<Vec<(String, pb::CompactResponse)>> {
+        self.compact_for(shard, None).await
+    }
+
+    /// A [`compact`](Self::compact) that may be for the sake of one group, which with its senders is at
+    /// `positions`. It then reports nothing that keeps only other groups' values, and no legal hold.
+    pub async fn compact_for(
+        &self,
+        shard: Option<ShardId>,
+        positions: Option<&Positions>,
+    ) -> Result<Vec<(String, pb::CompactResponse)>> {
+        let positions = &positions.map(Positions::to_string).unwrap_or_default();
         let is_ordered = self.order_compaction(shard).await?;
         let calls = self.members().await?.into_iter().map(|addr| async move {
             let info = self.route().fleet.locate(&addr).await;
@@ -38,7 +49,12 @@ impl Client {
                 Ok(()) => {
                     self.compact_copy(
                         &addr,
-                        pb::CompactRequest { shard, is_ordered, ..<_>::default() },
+                        pb::CompactRequest {
+                            shard,
+                            is_ordered,
+                            positions: positions.clone(),
+                            ..<_>::default()
+                        },
                     )
                     .await?
                 }

@@ -29,6 +29,8 @@ pub struct Erasure {
 pub struct Tour {
     /// Partitions, each with one of its shards or all.
     pub visits: BTreeSet<(u32, Option<ShardId>)>,
+    /// Those of the group and of its senders.
+    pub positions: Positions,
     /// A move's target is among them, which may have copied a key and not yet its delete.
     is_early: bool,
 }
@@ -142,7 +144,8 @@ impl Client {
                 }
             }
             if !is_early || began.elapsed() >= self.route().fleet.config.timeout {
-                return Ok(Tour { visits, is_early });
+                let positions = Positions::from_iter([senders, &position.into()]);
+                return Ok(Tour { visits, positions, is_early });
             }
             sleep(POLL).await;
         }
@@ -198,7 +201,7 @@ impl Erasure {
                     .commit(Commit::new())
                     .await
                     .map_err(|it| Error::Unavailable(it.to_string()))?;
-                reports.extend(client.compact(shard).await?);
+                reports.extend(client.compact_for(shard, Some(&tour.positions)).await?);
             }
             tour.check(reports.iter().flat_map(|it| &it.1.held_by))?;
             Ok(reports)

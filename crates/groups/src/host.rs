@@ -189,6 +189,11 @@ impl Host {
             .collect())
     }
 
+    /// The `seq` of the take that brought `copy`, or 0 if no move did.
+    pub fn taken(store: &Store, copy: Copy) -> shardroot_store::Result<Seq> {
+        Ok(store.get(DEEDS_SHARD, records::ages_key(copy))?.map_or(0, |it| it.version))
+    }
+
     /// The size of what a `held` group has preserved in `copy`.
     pub fn preserved_bytes(
         store: &Store,

@@ -64,6 +64,8 @@ before = min(map(move_under_load, early), key=lambda it: it[0]["p50_ms"])
 need(before[0]["p50_ms"] < 30, "this machine cannot carry the load")
 with ThreadPoolExecutor(2) as threads:
     held = groups(0, 0 if "control" in sys.argv else 3000, "held")
+    keys = lines({"group": it, "ops": [{"op": "put", "key": "k", "value": ""}]} for it in held)
+    run("apply", *pool.at, stdin=keys)
     sets = threads.map(
         lambda it: call("legal-hold", "set", *pool.at, "--group", it, "--name", "c"), held
     )

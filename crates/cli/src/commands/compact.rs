@@ -8,9 +8,9 @@ use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::try_join_all;
 use serde::Serialize;
-use shardroot_client::pb::CompactResponse;
+use shardroot_client::pb::{CompactResponse, LegalHold};
 use shardroot_client::{Client, Config, Tour};
-use shardroot_groups::{Host, Position, Positions};
+use shardroot_groups::{Host, Positions};
 use shardroot_store::{Commit, Compacted, Group, Seq, ShardId, Store};
 
 use crate::output::Output;
@@ -19,6 +19,8 @@ use crate::{progress, runtime};
 
 const POLL: Duration = Duration::from_millis(250);
 const STILL_HELD: &str = "deleted values are still held: end what is named, and purge again";
+const PRESERVED: &str =
+    "the group's legal holds preserve what was deleted under them, until the last is removed";
 
 #[derive(clap::Args)]
 #[command(mut_arg("create", |create| create.hide(true)))]
@@ -86,48 +88,50 @@ async fn group(
     out: Output,
 ) -> Result<()> {
     let reader = client.group(group.clone());
-    let partition = reader.locate().await?.partition;
-    let holds = if purges.is_some() { reader.legal_holds().await? } else { Vec::new() };
-    if !holds.is_empty() {
-        let held_by = Vec::from_iter(holds.iter().map(|it| format!("legal_hold: {}", it.name)));
-        let line = serde_json::json!({ "held_by": held_by });
-        out.in_partition(Some(partition))
-            .line_as(&line, || format!("the group:{}", list(&held_by)))?;
+    let of_holds = out.in_partition(Some(reader.locate().await?.partition));
+    if purges.is_some() && print_holds(&reader.legal_holds().await?, of_holds)? {
         bail!("{STILL_HELD}. No history was ended");
     }
     client.await_letters(group).await?;
     let spinner = progress::spinner("waiting until its letters are backed up");
-    let mut positions = client.release_letters(group, false).await?;
+    let senders = client.release_letters(group, false).await?;
     drop(spinner);
-    let tour = client.tour(group, &positions, purges.is_some()).await?;
-    let own = Position::of(&group.name).0;
-    positions.add(&std::iter::once(own..own + 1).collect());
+    let tour = client.tour(group, &senders, purges.is_some()).await?;
     if let Some(patience) = purges {
-        check_purge(client, (&tour, &positions), patience, out).await?;
+        check_purge(client, &tour, patience, out).await?;
     }
     let mut held_by = Vec::new();
     for &(partition, shard) in &tour.visits {
         let lines =
-            of_copies(&client.partition(partition), shard, purges.is_some(), Some(&positions))
+            of_copies(&client.partition(partition), shard, purges.is_some(), Some(&tour.positions))
                 .await?;
         print(&lines, out.in_partition(Some(partition)))?;
         held_by.extend(lines.into_iter().flat_map(|it| it.held_by));
     }
+    // Unlike all else that it reports, these do not let go by themselves.
+    let mut holds = reader.legal_holds().await?;
+    holds.retain(|it| it.preserved_bytes > 0);
+    ensure!(!print_holds(&holds, of_holds)?, PRESERVED);
     end(purges.is_some(), held_by.is_empty())?;
     Ok(tour.check(held_by.iter())?)
 }
 
+/// It says whether there are any.
+fn print_holds(holds: &[LegalHold], out: Output) -> Result<bool> {
+    let held_by = Vec::from_iter(holds.iter().map(|it| format!("legal_hold: {}", it.name)));
+    if !held_by.is_empty() {
+        let line = serde_json::json!({ "held_by": held_by });
+        out.line_as(&line, || format!("the group:{}", list(&held_by)))?;
+    }
+    Ok(!held_by.is_empty())
+}
+
 /// Fails if any copy can tell that its purge would, since the others' would end feeds for nothing.
-async fn check_purge(
-    client: &Client,
-    (tour, positions): (&Tour, &Positions),
-    patience: Duration,
-    out: Output,
-) -> Result<()> {
+async fn check_purge(client: &Client, tour: &Tour, patience: Duration, out: Output) -> Result<()> {
     let (_spinner, began) = (progress::spinner("checking that it can purge"), Instant::now());
     let found = loop {
         let checks = tour.visits.iter().map(async |&(partition, _)| {
-            let reports = client.partition(partition).check_purge(positions).await?;
+            let reports = client.partition(partition).check_purge(&tour.positions).await?;
             let obstacles = reports.into_iter().map(move |(addr, report)| {
                 let why = |error| vec![format!("copy: it cannot be purged: {error}")];
                 (partition, Obstacle { addr, held_by: report.map_or_else(why, |it| it.held_by) })
@@ -180,7 +184,7 @@ fn of_store(store: &Store, shard: Option<ShardId>, purges: bool) -> Result<Line>
     );
     let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } = compact(store, shard)?;
     held_by.extend(copies);
-    held_by.extend(Host::legal_holder(store)?.filter(|_| purges));
+    held_by.extend(Host::legal_holder(store)?);
     if Host::keeps_letters(store)? {
         held_by.push("letters: it keeps some for their receivers: purge it with --addr".into());
     }
@@ -200,7 +204,7 @@ async fn of_copies(
         Line { addr, seq, root, shards, bytes_before, bytes_after, held_by }
     };
     if !purges {
-        return Ok(client.compact(shard).await?.into_iter().map(line).collect());
+        return Ok(client.compact_for(shard, of_group).await?.into_iter().map(line).collect());
     }
     let unpurged = |error| CompactResponse {
         held_by: vec![format!("copy: it was not purged: {error}")],

@@ -30,6 +30,9 @@ pub enum Command {
         // partition. Turn it on to set many, and check them with `list`: journal/groups/legal-holds.md.
         #[arg(long, help_heading = None)]
         no_wait: bool,
+        /// Hold a group that has no key yet. A mistyped name then keeps nothing
+        #[arg(long, help_heading = None)]
+        even_if_empty: bool,
     },
     /// Print the holds of one group, or of all
     #[command(mut_arg("addr", |addr| addr.required(true)))]
@@ -89,7 +92,9 @@ struct PreservedLine<'a> {
 pub fn run(command: Command, out: Output) -> Result<()> {
     runtime::block_on(async {
         match command {
-            Command::Set { hold, no_wait } => print(&hold.set(no_wait).await?, None, out),
+            Command::Set { hold, no_wait, even_if_empty } => {
+                print(&hold.set(no_wait, even_if_empty).await?, None, out)
+            }
             Command::Remove(hold) => print(&hold.remove().await?, None, out),
             Command::List { group, remote } => {
                 let client = remote.connect().await?;
@@ -108,9 +113,12 @@ pub fn run(command: Command, out: Output) -> Result<()> {
 }
 
 impl Hold {
-    async fn set(&self, no_wait: bool) -> Result<LegalHold> {
+    async fn set(&self, no_wait: bool, even_if_empty: bool) -> Result<LegalHold> {
         let group = self.reader().await?;
-        group.set_legal_hold(&self.name).await?;
+        match even_if_empty {
+            true => group.set_legal_hold_even_if_empty(&self.name).await?,
+            false => group.set_legal_hold(&self.name).await?,
+        }
         let _spinner = progress::spinner("in force; waiting until every copy and a backup have it");
         let began = Instant::now();
         loop {
@@ -130,10 +138,7 @@ impl Hold {
     }
 
     async fn remove(&self) -> Result<LegalHold> {
-        let group = self.reader().await?;
-        let found = self.find(&group).await?;
-        // An earlier command that sets it may be on its way.
-        group.remove_legal_hold(&self.name).await?;
+        let found = self.reader().await?.remove_legal_hold(&self.name).await?;
         // A mistyped name must not look as if the group were free.
         let name = &self.name;
         found.with_context(|| format!("the group has no hold {name:?}: see `legal-hold list`"))
@@ -160,16 +165,27 @@ fn print(hold: &LegalHold, state: Option<State>, out: Output) -> Result<()> {
     })
 }
 
-/// Prints the holds that a restored pool has. The restore stands whether or not that succeeds.
+/// Prints the holds that a restored pool has. Until a range is served, which of its copies counts is
+/// undecided. The restore stands whether or not this succeeds.
 pub fn print_restored(remote: &Remote, out: Output) -> Result<()> {
-    let list = async { anyhow::Ok(remote.connect().await?.restored_legal_holds().await?) };
-    match runtime::block_on(list) {
-        Ok(holds) => holds.iter().try_for_each(|it| print(it, None, out)),
-        Err(error) => {
-            tracing::warn!("check the legal holds with `shardroot legal-hold list`: {error}");
-            Ok(())
+    let list = async {
+        let client = remote.connect().await?;
+        for partition in client.map().await?.created() {
+            if !client.partition(partition).ranges(false).await?.plain {
+                return anyhow::Ok(client.served_legal_holds().await?);
+            }
         }
+        Ok(<_>::default())
+    };
+    let (holds, trouble) = match runtime::block_on(list) {
+        Ok((holds, rest)) if rest.is_empty() => (holds, None),
+        Ok((holds, rest)) => (holds, Some(format!("no partition serves {rest} yet"))),
+        Err(error) => (Vec::new(), Some(error.to_string())),
+    };
+    if let Some(why) = trouble {
+        tracing::warn!("check the legal holds with `shardroot legal-hold list`: {why}");
     }
+    holds.iter().try_for_each(|it| print(it, None, out))
 }
 
 /// Prints the preserved values of `group`, in the lanes that it lists and under any of `prefixes`.

@@ -283,6 +283,16 @@ fn awaits_upgrade(why: &str) -> bool {
     why.contains("this needs level") || why.contains("a group takes no backdate")
 }
 
+impl Part {
+    /// Adds its later half to `due`, unless it has only one key.
+    fn halve(&mut self, due: &mut Vec<Part>) -> bool {
+        let middle = self.keys.keys().nth(self.keys.len() / 2).cloned();
+        let Some(middle) = middle.filter(|_| self.keys.len() > 1) else { return false };
+        due.push(Part { keys: self.keys.split_off(&middle), age: self.age });
+        true
+    }
+}
+
 impl Load {
     async fn save(&mut self, part: Part) -> Result<()> {
         let mut due = vec![part];
@@ -297,6 +307,11 @@ impl Load {
         let mut tries = 0;
         let (receipt, counts) = loop {
             let mut found = self.find(&part).await?;
+            // Under a legal hold, the values that a commit replaces count toward its size.
+            let replaced: usize = found.values().map(|it| it.value.len()).sum();
+            if self.overwrites && replaced > limits::VALUE_BYTES && part.halve(due) {
+                continue;
+            }
             due.extend(parts(self.take_younger(&mut part, &mut found).await?));
             let (commit, counts) = self.commit_of(&part, found)?;
             let is_aged = !part.age.is_zero();
@@ -304,11 +319,8 @@ impl Load {
             match self.client.commit(commit).await {
                 // A key that others keep writing must neither stop the load nor cost the rest their age.
                 Err(CommitError::Conflict(_)) if self.overwrites && is_aged => {
-                    match part.keys.keys().nth(part.keys.len() / 2).cloned() {
-                        Some(middle) if part.keys.len() > 1 => {
-                            due.push(Part { keys: part.keys.split_off(&middle), age: part.age })
-                        }
-                        _ => part.age = Duration::ZERO,
+                    if !part.halve(due) {
+                        part.age = Duration::ZERO;
                     }
                     tries = 0;
                 }

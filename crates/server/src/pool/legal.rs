@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::legal::Preserved;
-use shardroot_groups::records::{Part, Saved, State};
-use shardroot_groups::{Host, Positions};
-use shardroot_store::{Group, Store};
+use shardroot_groups::records::{Part, Saved};
+use shardroot_groups::{Fault, Host, Positions};
+use shardroot_store::{Error, Group, Store};
 use shardroot_wire::{pb, status_of};
 use tonic::Status;
 
@@ -33,22 +33,27 @@ impl Service {
             false => survey.set_hold(deed, &group.name, &name),
         };
         let (pool, commit) = (self.pool(), commit.map_err(status)?);
-        pool.commit(survey.site, commit, Carry::Nothing).await.map(drop).map_err(status)
+        pool.commit(survey.site, commit, Carry::Nothing).await.map(drop).map_err(
+            |fault| match fault {
+                // So its caller knows that this try has changed nothing.
+                Fault::Changed(_) => {
+                    status_of(Error::Moved("the group's tenure has just ended".into()))
+                }
+                fault => status(fault),
+            },
+        )
     }
 
     /// Answers `Groups.Holds`.
     pub(super) async fn holds(
         self: &Arc<Self>,
-        pb::HoldsRequest { header, group, with_stale }: pb::HoldsRequest,
+        pb::HoldsRequest { header, group }: pb::HoldsRequest,
     ) -> Result<pb::HoldList, Status> {
         let store = self.for_reads(&header.unwrap_or_default()).await?;
         let Some(view) = self.deeds.last(&store) else { return Ok(<_>::default()) };
         let (survey, group) = (&view.survey, group.map(Group::from));
         let parts = match &group {
             Some(group) => vec![deed_of(&view, group)?],
-            None if with_stale => {
-                survey.parts.iter().filter(|it| it.value.state == State::Owned).collect()
-            }
             None => survey.deeds().collect(),
         };
         let (mut holds, mut secured) = (Vec::new(), None);
@@ -60,13 +65,16 @@ impl Service {
                     secured = Some(asked.map_err(status)?);
                 }
                 let (reader, copy, own) = (store.clone(), part.value.copy, held.clone());
-                let bytes = blocking(move || Host::preserved_bytes(&reader, copy, &own)).await?;
+                let (bytes, taken) = blocking(move || {
+                    Ok((Host::preserved_bytes(&reader, copy, &own)?, Host::taken(&reader, copy)?))
+                })
+                .await?;
                 holds.extend(held.holds.iter().map(|(name, &seq)| pb::LegalHold {
                     group: held.name.clone(),
                     name: name.clone(),
                     seq,
-                    // A hold that came with a move is older than its deed.
-                    is_secured: Some(part.version) <= secured,
+                    // One that came with a move has its `seq` from another partition.
+                    is_secured: Some(seq.max(taken)) <= secured,
                     preserved_bytes: bytes,
                 }));
             }

@@ -92,8 +92,8 @@ impl Service {
             (false, false) => Store::compact,
         };
         let (own, mut copies) = (store.clone(), idle_copies(&store, &positions).await?);
-        // A group's purge asks for that group's holds itself.
-        if purge && positions.is_empty() {
+        // A group's compaction asks for that group's holds itself.
+        if positions.is_empty() {
             let own = store.clone();
             copies.extend(blocking(move || Host::legal_holder(&own)).await?);
         }

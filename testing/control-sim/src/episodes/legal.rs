@@ -16,7 +16,7 @@ impl Storm {
         self.settle();
         let mut saved = self.edit(&group, 0..1);
         self.stir();
-        self.insist(Job::new(format!("legal-hold set --no-wait {hold}")));
+        self.insist(Job::new(format!("legal-hold set --no-wait --even-if-empty {hold}")));
         saved.extend(self.edit(&group, 1..20));
         self.pass(some_time(5.0));
         let home = self.home_of(&group);

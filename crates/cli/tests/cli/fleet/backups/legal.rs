@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use super::{metric_of, scheduled};
 use crate::fleet::auto::{init_a_pool, pool_topology};
 use crate::fleet::rig::Rig;
-use crate::support::{eventually, program, shardroot};
+use crate::support::{Signal, eventually, program, shardroot};
 
 fn last(rig: &Rig, words: &str) -> Value {
     rig.call(&Vec::from_iter(words.split(' '))).run().success().last()
@@ -47,6 +47,57 @@ fn a_hold_that_set_has_printed_survives_a_restore_which_lists_it() {
     assert_eq!(Vec::from_iter(kept.iter().map(|it| &it["value"])), ["first", "second"]);
 }
 
+/// Its next backup is then an hour away.
+fn slow_down_backups(rig: &mut Rig, machine: usize) {
+    assert!(rig.take(machine).stop(Signal::TERM).success());
+    let flags = rig.flags.clone();
+    *rig.flags.iter_mut().find(|it| *it == "1s").unwrap() = "1h".into();
+    rig.start(machine);
+    rig.flags = flags;
+}
+
+#[test]
+fn a_secured_hold_stays_so_when_its_range_gets_a_new_tenure() {
+    let all = TempDir::new().unwrap();
+    let mut rig = scheduled(1, all.path());
+    rig.start_all([13, 14, 15]);
+    init_a_pool(&rig, 8);
+    last(&rig, "put --group=g k v");
+    last(&rig, "legal-hold set --group=g --name=first");
+    // No later backup can be made.
+    let place = all.path().join("partition-0");
+    eventually("the place is blocked", || {
+        let _ = fs::remove_dir_all(&place);
+        fs::write(&place, "").ok()
+    });
+    last(&rig, "legal-hold set --group=g --name=second --no-wait");
+    let holds = rig.call(&["legal-hold", "list"]).run().success().lines();
+    assert_eq!(Vec::from_iter(holds.iter().map(|it| &it["secured"])), [true, false]);
+}
+
+#[test]
+fn a_restore_prints_no_hold_that_only_a_former_copy_has() {
+    let all = TempDir::new().unwrap();
+    let mut rig = scheduled(2, all.path());
+    rig.start_all([13, 14, 15]);
+    init_a_pool(&rig, 8);
+    last(&rig, "put --group=g k v");
+    last(&rig, "legal-hold set --group=g --name=gone");
+    slow_down_backups(&mut rig, 0);
+    last(&rig, &format!("cluster add-partition --groups z1={}", rig.addr(1)));
+    last(&rig, "cluster move --group=g --to=1 --linger=1h");
+    last(&rig, "legal-hold remove --group=g --name=gone");
+    let stays = last(&rig, "legal-hold set --group=g --name=stays");
+    for machine in [0, 1, 13, 14, 15] {
+        rig.destroy(machine);
+    }
+    rig.start_all([0, 1, 13, 14, 15]);
+    let restore = shardroot(["cluster", "restore", "--take-over", "--from"]).args([all.path()]);
+    let mut printed = restore.run().success().lines();
+    printed.retain(|it| it.get("name").is_some());
+    assert_eq!(printed, [stays]);
+}
+
 #[test]
 fn holds_need_the_admin_role_and_are_in_the_audit_log() {
     let mut rig = Rig::blank(0, &[]);
@@ -65,7 +116,10 @@ fn holds_need_the_admin_role_and_are_in_the_audit_log() {
     init.args(role("admin")).run().success();
 
     for (words, entry) in [
-        ("legal-hold set --name=case --no-wait", "set legal hold 'case' of group 'g'"),
+        (
+            "legal-hold set --name=case --no-wait --even-if-empty",
+            "set legal hold 'case' of group 'g'",
+        ),
         ("legal-hold list", "list legal holds of group 'g'"),
         ("dump --preserved", "dump preserved values of group 'g'"),
         ("legal-hold remove --name=case", "remove legal hold 'case' of group 'g'"),
