@@ -1,5 +1,6 @@
 """Exactly once: through lost replies, restarts, failovers and paused nodes."""
 
+import pickle
 import shutil
 import signal
 import threading
@@ -11,7 +12,17 @@ import pytest
 
 from conftest import ROUTE_SECONDS, Cluster, eventually, serve_proxy
 from meddler import COUNT, Meddler, hang, lose_reply
-from shardroot import Client, Commit, Error, Identity, Invalid, Unavailable, Unknown
+from shardroot import (
+    Client,
+    Commit,
+    Conflict,
+    Error,
+    Identity,
+    Invalid,
+    Refused,
+    Unavailable,
+    Unknown,
+)
 from shardroot.v1 import node_pb2
 
 
@@ -37,6 +48,41 @@ def test_an_unknown_commit_can_be_settled_by_another_client(node, proxy, connect
     other = connect(node.addr)
     assert other.commit(COUNT, unknown.value.identity).seq == 1
     assert other.get(0, "n").value == b"2"
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_an_unknown_transaction_is_settled_with_its_guards(node, proxy, connect, is_saved):
+    def lose_request(_, context):
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the request was lost")
+
+    def join(run):
+        runs.append(run.if_absent(0, "closed"))
+        run.put(0, "members", run.get(0, "members").value + b",bob")
+
+    runs, other = [], connect(node.addr)
+    other.commit(Commit().put(0, "members", "ann"))
+    proxy.once["Commit"] = [lose_reply if is_saved else lose_request] + [lose_request] * 10_000
+    with pytest.raises(Unknown) as raised:
+        connect(proxy.addr, timeout=2).transact(join)
+    unknown = pickle.loads(pickle.dumps(raised.value))
+    other.commit(Commit().put(0, "members", "eve"))
+    for commit in runs[-1], unknown.commit:
+        if is_saved:
+            assert other.commit(commit, unknown.identity).seq == 2
+        else:
+            with pytest.raises(Conflict):
+                other.commit(commit, unknown.identity)
+    assert other.get(0, "members").value == b"eve"
+
+
+def test_a_transaction_that_failed_halfway_leaves_nothing_to_settle(proxy, connect):
+    def half(run):
+        run.put(0, "k", "v").get(0, "other")
+        raise LookupError
+
+    proxy.once["Commit"] = [lose_reply] * 10_000
+    with pytest.raises(Refused):
+        connect(proxy.addr, timeout=2).transact(half)
 
 
 def test_a_last_try_that_runs_out_of_time_does_not_hide_the_cause(proxy, connect):

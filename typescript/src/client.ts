@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { Invalid } from "./errors.js";
+import { Invalid, Unknown } from "./errors.js";
 import { type Core, type Feed, Link } from "./native.js";
 import {
   Commit,
@@ -140,12 +140,14 @@ export class Client {
   async transact<T>(body: (run: Transaction) => T | Promise<T>, options?: Options): Promise<T> {
     const began = performance.now();
     for (;;) {
-      const seen: object[] = [];
-      const run = new Transaction((shard, key) => this.get(shard, key, options), seen);
-      const conclude = async (commit: Commit): Promise<Receipt | undefined> => {
-        const tried = { seen, micros: micros(performance.now() - began) };
+      const run = new Transaction((shard, key) => this.get(shard, key, options));
+      const conclude = async (commit: Commit, reads: number): Promise<Receipt | undefined> => {
+        const tried = { reads, micros: micros(performance.now() - began) };
         const fields = () => ({ ...Commit.fields(commit, undefined), tried });
-        const verdict = await this.#send<Receipt | number>(fields, options);
+        const verdict = await this.#send<Receipt | number>(fields, options).catch((error) => {
+          if (error instanceof Unknown) error.commit = commit;
+          throw error;
+        });
         return typeof verdict === "number" ? sleep(verdict, undefined) : verdict;
       };
       let result: T;
@@ -153,10 +155,11 @@ export class Client {
         result = await body(run);
       } catch (error) {
         // It may have seen keys that never were so at one time.
-        if (seen.length === 0 || (await conclude(new Commit()))) throw error;
+        const [guards, reads] = Commit.guards(run);
+        if (reads === 0 || (await conclude(guards, reads))) throw error;
         continue;
       }
-      run.receipt = await conclude(run);
+      run.receipt = await conclude(run, Commit.guards(run)[1]);
       if (run.receipt) return result;
     }
   }

@@ -1,6 +1,6 @@
 /** Errors, sorted by what the caller should do next. */
 
-import type { Identity } from "./requests.js";
+import type { Commit, Identity } from "./requests.js";
 
 /** Anything that a request can fail with. Thrown as itself on damage, and once a client is closed. */
 export class ShardrootError extends Error {
@@ -47,6 +47,9 @@ export class Refused extends ShardrootError {
 
 /** The commit may or may not be applied. Send it again under `identity` to find out. */
 export class Unknown extends ShardrootError {
+  /** Only from `transact`: the commit to send, which has its reads' conditions. */
+  declare commit?: Commit;
+
   constructor(
     message: string,
     readonly identity: Identity,

@@ -174,6 +174,8 @@ const isWhole = (it: Pieces): it is Data => !(it instanceof Appended || Array.is
 export class Commit {
   readonly #ops: Fields[] = [];
   readonly #conditions: object[] = [];
+  /** How many of the first conditions guard a transaction's reads. */
+  #reads = 0;
   #letters: object[] | undefined;
   readonly #skipUnchanged: boolean;
 
@@ -296,6 +298,20 @@ export class Commit {
   static fields(it: Commit, id: object | undefined): object {
     const [ops, conditions, skipUnchanged] = [it.#ops, it.#conditions, it.#skipUnchanged];
     return { kind: "commit", ops, conditions, skipUnchanged, id, letters: it.#letters };
+  }
+
+  /** For `Transaction`. A read is a condition, so that it is guarded wherever `it` is sent. */
+  static guard(it: Commit, shard: Place, key: Data, version: Integer | undefined): void {
+    if (version === undefined) it.ifAbsent(shard, key);
+    else it.ifVersion(shard, key, version);
+    it.#conditions.splice(it.#reads++, 0, ...it.#conditions.splice(-1));
+  }
+
+  /** For `Client`. The conditions of the reads that `it` has made, and their count. */
+  static guards(it: Commit): [Commit, number] {
+    const guards = new Commit();
+    for (const condition of it.#conditions.slice(0, it.#reads)) guards.#if(condition);
+    return [guards, it.#reads];
   }
 
   #pieces(all: Pieces): object[] {

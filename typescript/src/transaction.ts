@@ -8,19 +8,18 @@ export class Transaction extends Commit {
   /** Set once it is saved. */
   receipt: Receipt | undefined;
   readonly #read: Reader;
-  readonly #seen: object[];
 
-  /** For `Client.transact`. It adds each read to `seen`. */
-  constructor(read: Reader, seen: object[]) {
+  /** For `Client.transact`. */
+  constructor(read: Reader) {
     super();
-    [this.#read, this.#seen] = [read, seen];
+    this.#read = read;
   }
 
   /** One key's value, without this transaction's own operations, which apply at its end. */
   async get(shard: Place, key: Data): Promise<Versioned | null> {
     const asked = { shard: place(shard), key: data(key) };
     const found = await this.#read(asked.shard, asked.key);
-    this.#seen.push({ ...asked, version: found?.version });
+    Commit.guard(this, asked.shard, asked.key, found?.version);
     return found;
   }
 }

@@ -299,6 +299,9 @@ test("transactions, conflicts, appended keys, whole scans, listings and mirrors"
   const failing = async (run) => assert.fail(`${(await run.get("c", "n")).value}`);
   await assert.rejects(acme.transact(failing), { message: "4" });
   const conflict = { name: "Conflict", lane: Buffer.from("c"), key: Buffer.from("n") };
+  // A run that is sent again, as after `Unknown`, still has its guards.
+  const run = await acme.transact(async (run) => (await add(run)) && run);
+  await assert.rejects(acme.commit(run), conflict);
   await assert.rejects(acme.commit(new Commit().ifAbsent("c", "n")), conflict);
 
   const commit = new Commit().append("c", "m/", "hi");

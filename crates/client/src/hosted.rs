@@ -23,7 +23,6 @@ pub use crate::Place;
 use crate::client::contained;
 use crate::commits::{Caller, Departures, Unsaved};
 use crate::route::Backoff;
-pub use crate::transact::Seen;
 use crate::{
     Cause, Client, Commit, CommitError, Config, Conflict, Error, Group, Identity, Receipt, Result,
 };

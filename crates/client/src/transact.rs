@@ -7,25 +7,26 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Bytes, Cause, Client, Commit, CommitError, Condition, Error, Expect, Group, Receipt, Result,
-    Seq, ShardId, Versioned,
+    ShardId, Versioned,
 };
 
 /// A pause is drawn from up to the time spent so far, so it grows as contention lasts.
 const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
+const OWN_ID: &str = "a transaction's commit takes no identity, since its retry would lack the reads' \
+                      conditions: give those with `when`, and send it with `attempt`";
 
 /// One try of [`Client::transact`].
 pub struct Transaction {
     client: Client,
     group: Option<Group>,
-    seen: Vec<Seen>,
+    /// One for each read.
+    guards: Vec<Condition>,
 }
-
-/// A key that a try has read, and its version if it had one.
-pub type Seen = (ShardId, Bytes, Option<Seq>);
 
 /// Judges how a try ended.
 pub(crate) struct Referee {
     reads: usize,
+    has_effects: bool,
     spent: Duration,
     timeout: Duration,
 }
@@ -34,6 +35,9 @@ impl Client {
     /// Saves the commit that `body` gives, if no key that it has read has changed since. Otherwise
     /// it runs `body` again, until [`Config::timeout`](crate::Config::timeout). An error of `body`
     /// counts only if its reads still hold, since it may have seen them at different roots.
+    ///
+    /// The commit may have no identity, since a retry under that would lack the reads' conditions. To
+    /// settle an *unknown* one, read the keys, or write those conditions yourself with [`Commit::when`].
     ///
     /// ```no_run
     /// # use shardroot_client::{Client, Commit, Group};
@@ -54,17 +58,24 @@ impl Client {
     ) -> Result<Receipt, E> {
         let began = Instant::now();
         loop {
-            let mut run = Transaction { client: self.clone(), group: group.clone(), seen: vec![] };
+            let mut run =
+                Transaction { client: self.clone(), group: group.clone(), guards: vec![] };
             let (commit, failure) = match body(&mut run).await {
+                Ok(commit) if commit.id.is_some() => {
+                    return Err(CommitError::Invalid(OWN_ID.into()).into());
+                }
                 Ok(commit) => (commit, None),
-                Err(failure) if run.seen.is_empty() => return Err(failure),
+                Err(failure) if run.guards.is_empty() => return Err(failure),
                 Err(failure) => (Commit::new(), Some(failure)),
             };
             let mut commit = run.group.into_iter().fold(commit, Commit::in_group);
-            let referee = Referee::guard(self, &mut commit, run.seen, began.elapsed());
+            let referee = Referee::new(self, &commit, run.guards.len(), began.elapsed());
+            commit.conditions.splice(..0, run.guards);
             match self.commit(commit).await {
                 Ok(receipt) => return failure.map_or(Ok(receipt), Err),
-                Err(error) => sleep(referee.pause_after(&error).ok_or(error)?).await,
+                Err(error) => {
+                    sleep(referee.pause_after(&error).ok_or_else(|| referee.verdict(error))?).await
+                }
             }
         }
     }
@@ -90,23 +101,29 @@ impl Transaction {
             Some(group) => self.client.group(group).get(shard, key.clone()).await?,
             None => self.client.get(shard, key.clone()).await?,
         };
-        self.seen.push((shard, key, found.as_ref().map(|it| it.version)));
+        let expect = found.as_ref().map_or(Expect::Absent, |it| Expect::Version(it.version));
+        self.guards.push(Condition { shard, key, expect });
         Ok(found)
     }
 }
 
 impl Referee {
-    /// Makes `commit` depend on all that was `seen`. Those conditions come first, so one of the
-    /// caller's own fails only if it was made from reads that still hold.
-    pub fn guard(client: &Client, commit: &mut Commit, seen: Vec<Seen>, spent: Duration) -> Self {
-        let (reads, timeout) = (seen.len(), client.route().fleet.config.timeout);
-        let condition = |(shard, key, version): Seen| Condition {
-            shard,
-            key,
-            expect: version.map_or(Expect::Absent, Expect::Version),
-        };
-        commit.conditions.splice(..0, seen.into_iter().map(condition));
-        Self { reads, spent, timeout }
+    /// The first conditions of `commit` guard its `reads`. So one of the caller's own fails only if it
+    /// was made from reads that still hold.
+    pub fn new(client: &Client, commit: &Commit, reads: usize, spent: Duration) -> Self {
+        let has_effects = commit.parts() > commit.conditions.len();
+        Self { reads, has_effects, spent, timeout: client.route().fleet.config.timeout }
+    }
+
+    /// What the caller is told of the `error` that ends its transaction. A try with no operations can
+    /// apply nothing. So it is never *unknown*, which would ask for what a failed body left to be sent.
+    pub fn verdict(&self, error: CommitError) -> CommitError {
+        match error {
+            CommitError::Unknown(cause, why) if !self.has_effects => {
+                CommitError::Refused(cause, why)
+            }
+            error => error,
+        }
     }
 
     /// How long to wait before the next try, if `error` calls for one.

@@ -121,14 +121,13 @@ impl Core {
         &self,
         pending: &Pending,
         commit: &Bound<PyAny>,
-        seen: Vec<(requests::Where, requests::Data, Option<u64>)>,
+        reads: usize,
         spent: f64,
     ) -> PyResult<()> {
         let mut places = self.places();
         let commit = requests::commit(commit, None, &mut places)?;
-        let seen = seen.into_iter().map(|(at, key, version)| (places.number(at.0), key.0, version));
         let spent = Duration::try_from_secs_f64(spent).unwrap_or_default();
-        let request = Request::Conclude(commit, seen.collect(), spent);
+        let request = Request::Conclude(commit, reads, spent);
         pending.send(&self.hosted, places, request);
         Ok(())
     }

@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from typing import ParamSpec, Self, TypeVar
 
 from shardroot import _feed
+from shardroot._errors import Unknown
 from shardroot._link import Handle, Request
 from shardroot._native import Core
 from shardroot._requests import (
@@ -60,7 +61,7 @@ class AsyncClient(Handle):
                 result = await body(run)
             except Exception:
                 # It may have seen keys that never were so at one time.
-                if not run._seen or await self._conclude(run, Commit(), began):
+                if not run._reads or await self._conclude(run, run._guards(), began):
                     raise
             else:
                 if receipt := await self._conclude(run, run, began):
@@ -163,7 +164,11 @@ class AsyncClient(Handle):
     async def _conclude(
         self, run: AsyncTransaction, commit: Commit, began: float
     ) -> Receipt | None:
-        verdict = await self._run(Core.conclude, commit, run._seen, clock.monotonic() - began)
+        try:
+            verdict = await self._run(Core.conclude, commit, run._reads, clock.monotonic() - began)
+        except Unknown as unknown:
+            run._explain(unknown)
+            raise
         if isinstance(verdict, Receipt):
             return verdict
         await asyncio.sleep(verdict)

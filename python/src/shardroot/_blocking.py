@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Generator, Iterator, Sequence
 from typing import ParamSpec, Self, TypeVar
 
 from shardroot import _feed, _green
+from shardroot._errors import Unknown
 from shardroot._link import Handle, Request
 from shardroot._native import Core, Pending
 from shardroot._requests import (
@@ -64,7 +65,7 @@ class Client(Handle):
                 result = body(run)
             except Exception:
                 # It may have seen keys that never were so at one time.
-                if not run._seen or self._conclude(run, Commit(), began):
+                if not run._reads or self._conclude(run, run._guards(), began):
                     raise
             else:
                 if isinstance(result, Awaitable):
@@ -180,7 +181,11 @@ class Client(Handle):
         self.close()
 
     def _conclude(self, run: Transaction, commit: Commit, began: float) -> Receipt | None:
-        verdict = self._run(Core.conclude, commit, run._seen, clock.monotonic() - began)
+        try:
+            verdict = self._run(Core.conclude, commit, run._reads, clock.monotonic() - began)
+        except Unknown as unknown:
+            run._explain(unknown)
+            raise
         if isinstance(verdict, Receipt):
             return verdict
         clock.sleep(verdict)

@@ -1,6 +1,6 @@
 """Errors, sorted by what the caller should do next."""
 
-from shardroot._requests import Identity
+from shardroot._requests import Commit, Identity
 
 
 class Error(Exception):
@@ -56,6 +56,9 @@ class Refused(Error):
 
 class Unknown(Error):
     """The commit may or may not be applied. Send it again under `identity` to find out."""
+
+    commit: Commit
+    """Only from `transact`: the commit to send, which has its reads' conditions."""
 
     def __init__(self, message: str, identity: Identity) -> None:
         super().__init__(message, identity)

@@ -2,7 +2,7 @@ from datetime import timedelta
 from typing import Final, Generic, TypeVar
 
 from shardroot._link import Tls
-from shardroot._requests import Commit, Identity, Seen
+from shardroot._requests import Commit, Identity
 from shardroot._results import Entry, Info, Page, Reads, Receipt, Versioned
 
 _T = TypeVar("_T")
@@ -52,7 +52,7 @@ class Core:
         self, pending: Pending[Receipt], commit: Commit, identity: _Fields | None
     ) -> None: ...
     def conclude(
-        self, pending: Pending[Receipt | float], commit: Commit, seen: list[Seen], spent: float
+        self, pending: Pending[Receipt | float], commit: Commit, reads: int, spent: float
     ) -> None: ...
     def entries(
         self,

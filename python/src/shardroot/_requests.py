@@ -12,8 +12,6 @@ Data = bytes | str
 Place = int | Data
 # A kind, a place, a key, and whatever else its kind needs.
 Part = tuple[str, int | bytes | None, bytes, object]
-# A key that a transaction has read, and its version.
-Seen = tuple[int | bytes, bytes, int | None]
 
 # Thousands of years away in seconds, and long past in milliseconds. Taken as it is, such a time
 # would make an expiry delete everything.

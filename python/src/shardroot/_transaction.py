@@ -3,24 +3,44 @@
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
-from shardroot._requests import Commit, Data, Place, Seen, encode, place
+from shardroot._errors import Unknown
+from shardroot._requests import Commit, Data, Place
 from shardroot._results import Receipt, Versioned
 
 Found = TypeVar("Found")
 
 
 class Try(Commit, Generic[Found]):
+    """Each read is one of its first conditions, so it is guarded wherever it is sent."""
+
     #: Set once it is saved.
     receipt: Receipt | None = None
 
     def __init__(self, get: Callable[[Place, Data], Found]) -> None:
         super().__init__()
         self._get = get
-        self._seen: list[Seen] = []
+        self._reads = 0
 
     def _note(self, shard: Place, key: Data, found: Versioned | None) -> Versioned | None:
-        self._seen.append((place(shard), encode(key), found.version if found else None))
+        if found:
+            self.if_version(shard, key, found.version)
+        else:
+            self.if_absent(shard, key)
+        self._conditions.insert(self._reads, self._conditions.pop())
+        self._reads += 1
         return found
+
+    def _guards(self) -> Commit:
+        """Only the conditions of its reads."""
+        guards = Commit()
+        guards._conditions = self._conditions[: self._reads]
+        return guards
+
+    def _explain(self, unknown: Unknown) -> None:
+        """Gives `unknown` a plain copy of it, which has no client and so can be pickled."""
+        copy = unknown.commit = Commit(skip_unchanged=self._skip_unchanged)
+        copy._ops, copy._conditions = self._ops.copy(), self._conditions.copy()
+        copy._letters = self._letters
 
 
 class Transaction(Try[Versioned | None]):

@@ -108,15 +108,8 @@ pub enum Joined {
 
 #[napi(object, object_to_js = false)]
 pub struct Tried {
-    pub seen: Vec<Seen>,
+    pub reads: u32,
     pub micros: Exact,
-}
-
-#[napi(object, object_to_js = false)]
-pub struct Seen {
-    pub shard: Where,
-    pub key: Data,
-    pub version: Option<Exact>,
 }
 
 #[napi(object)]
@@ -140,9 +133,8 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
                 letters: letters.into_iter().flatten().map(|it| letter(it, places)).collect(),
                 group: None,
             };
-            let Some(Tried { seen, micros }) = tried else { return Request::Commit(commit) };
-            let read = |it: Seen| (places.number(it.shard.0), it.key.0, it.version.map(|it| it.0));
-            Request::Conclude(commit, seen.into_iter().map(read).collect(), span(micros))
+            let Some(Tried { reads, micros }) = tried else { return Request::Commit(commit) };
+            Request::Conclude(commit, reads as usize, span(micros))
         }
         Asked::Entries { range } => Request::Query(Query::Entries(scan(range, places))),
         Asked::Names { prefix, cursor } => Request::Query(Query::Names(prefix.0, cursor.0)),

@@ -7,7 +7,7 @@ use futures_util::TryFutureExt;
 use tokio::sync::Mutex;
 
 use super::{Fault, Hosted, Pending, Places, Unforked};
-use crate::transact::{Referee, Seen};
+use crate::transact::Referee;
 use crate::{
     Bytes, Change, Client, Commit, Cursor, Error, Event, Group, GroupWatch, Identity, Item, Leader,
     Mirror, Page, PoolCursor, Read, Reads, Receipt, Result, Scan, Selection, Seq, ShardId, Updates,
@@ -24,9 +24,10 @@ const ONLY_PLAIN: &str =
 pub enum Request {
     /// It has no order with those whose callers still wait.
     Commit(Commit),
-    /// The end of one try of a transaction: its commit, its reads, and the time since the first try.
-    /// If its body has failed, send an empty commit, and let that failure stand unless told to go again.
-    Conclude(Commit, Vec<Seen>, Duration),
+    /// The end of one try of a transaction: its commit, how many of that one's first conditions guard its
+    /// reads, and the time since the first try. Nothing is added, so the same commit settles an *unknown* one.
+    /// If its body has failed, send only those, and let that failure stand unless told to go again.
+    Conclude(Commit, usize, Duration),
     Erase,
     Query(Query),
     /// A date in microseconds, and the time by the caller's clock, which a program may have replaced.
@@ -104,8 +105,8 @@ impl Hosted {
         let whose = group.as_ref().map(|it| Group::new(it.name.clone()));
         match (request, group) {
             (Request::Commit(commit), group) => self.save((commit, group), None, done),
-            (Request::Conclude(mut commit, seen, spent), group) => {
-                let referee = Referee::guard(&client, &mut commit, seen, spent);
+            (Request::Conclude(commit, reads, spent), group) => {
+                let referee = Referee::new(&client, &commit, reads, spent);
                 self.save((commit, group), Some(referee), done)
             }
             (Request::Erase, Some(group)) => {
@@ -172,8 +173,10 @@ impl Hosted {
         self.commit(group.into_iter().fold(commit, Commit::in_group), move |outcome| {
             done(match outcome {
                 Ok(receipt) => Ok(Reply::Receipt(receipt, appends.keys(&receipt))),
-                Err(unsaved) => {
-                    let pause = referee.and_then(|it| it.pause_after(&unsaved.error));
+                Err(mut unsaved) => {
+                    let pause = referee.as_ref().and_then(|it| it.pause_after(&unsaved.error));
+                    unsaved.error =
+                        referee.iter().fold(unsaved.error, |error, it| it.verdict(error));
                     pause.map(Reply::Again).ok_or_else(|| unsaved.into())
                 }
             })
