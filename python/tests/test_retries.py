@@ -1,16 +1,18 @@
 """Exactly once: through lost replies, restarts, failovers and paused nodes."""
 
+import inspect
 import pickle
 import shutil
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import grpc
 import pytest
 
-from conftest import ROUTE_SECONDS, Cluster, eventually, serve_proxy
+from conftest import ROUTE_SECONDS, SHARDROOT, Cluster, eventually, run, serve_proxy
 from meddler import COUNT, Meddler, hang, lose_reply
 from shardroot import (
     Client,
@@ -50,6 +52,15 @@ def test_an_unknown_commit_can_be_settled_by_another_client(node, proxy, connect
     assert other.get(0, "n").value == b"2"
 
 
+def when_read(found, then):
+    """The rest of a transaction's body, for either kind of client."""
+
+    async def later():
+        then(await found)
+
+    return later() if inspect.isawaitable(found) else then(found)
+
+
 @pytest.mark.parametrize("is_saved", [True, False])
 def test_an_unknown_transaction_is_settled_with_its_guards(node, proxy, connect, is_saved):
     def lose_request(_, context):
@@ -57,7 +68,7 @@ def test_an_unknown_transaction_is_settled_with_its_guards(node, proxy, connect,
 
     def join(run):
         runs.append(run.if_absent(0, "closed"))
-        run.put(0, "members", run.get(0, "members").value + b",bob")
+        return when_read(run.get(0, "members"), lambda it: run.put(0, "members", it.value + b",b"))
 
     runs, other = [], connect(node.addr)
     other.commit(Commit().put(0, "members", "ann"))
@@ -77,8 +88,7 @@ def test_an_unknown_transaction_is_settled_with_its_guards(node, proxy, connect,
 
 def test_a_transaction_that_failed_halfway_leaves_nothing_to_settle(proxy, connect):
     def half(run):
-        run.put(0, "k", "v").get(0, "other")
-        raise LookupError
+        return when_read(run.put(0, "k", "v").get(0, "other"), lambda absent: absent.value)
 
     proxy.once["Commit"] = [lose_reply] * 10_000
     with pytest.raises(Refused):
@@ -215,3 +225,20 @@ def test_a_client_that_knows_of_a_recreation_is_not_answered_by_the_old_node(pro
     proxy.once["Locate"] = [recreated]
     with Client(proxy.addr, timeout=2) as client, pytest.raises(Unavailable, match="left over"):
         client.get(0, "n")
+
+
+def test_a_store_in_a_later_epoch_refuses_no_commit_of_an_earlier_one(node, connect, tmp_path):
+    client = connect(node.addr)
+    client.commit(COUNT)
+    run(SHARDROOT, "backup", "--dir", node.dir, "--to", tmp_path / "backups", "--durable")
+    identity = client.identity("me", 1)
+    client.commit(COUNT, identity)
+    node.stop()
+    node.dir = tmp_path / "restored"
+    run(SHARDROOT, "restore", "--from", tmp_path / "backups", "--dir", node.dir)
+    node.start()
+    for asked in identity, replace(identity, home=None):
+        for _ in range(2):
+            with pytest.raises(Unknown) as unknown:
+                connect(node.addr).commit(COUNT, asked)
+            asked = unknown.value.identity

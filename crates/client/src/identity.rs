@@ -180,14 +180,14 @@ impl Client {
         &self,
         (commit, home): (Prepared, Option<Home>),
         caller: Option<std::sync::Arc<Caller>>,
-        would_know: impl FnOnce(Origin) -> bool + Send + 'static,
+        would_know: impl FnOnce(Origin, Cause) -> bool + Send + 'static,
         done: impl FnOnce(Result<Receipt, Unsaved>) + Send + 'static,
     ) {
         let route = self.route().clone();
         let weigh = move |mut unsaved: Unsaved| {
             let here = Home::of(&route);
-            if matches!(unsaved.error, CommitError::Refused(..))
-                && here.is_some_and(|here| !would_know(here.origin))
+            if let CommitError::Refused(cause, _) = unsaved.error
+                && here.is_some_and(|here| !would_know(here.origin, cause))
             {
                 let why = format!(
                     "partition {} is not the store that this commit was sent to, or has been restored \
@@ -195,6 +195,8 @@ impl Client {
                     route.partition
                 );
                 unsaved.error = CommitError::Unknown(Cause::Forgotten, why);
+                // With this store as its home, the next refusal would be believed.
+                return unsaved.at(home);
             }
             unsaved.at(home.or(here))
         };

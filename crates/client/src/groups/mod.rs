@@ -171,11 +171,18 @@ impl Client {
         if matches!(home, Ok(Some(home)) if home.partition != own) {
             commit.id = commit.id.map(finding_out);
         }
+        let has_born = commit.id.as_ref().is_some_and(|id| !id.is_bare());
         match home.and_then(|home| Ok((Prepared::new(commit)?, home))) {
-            Ok(sent @ (_, None)) => self.send_home(sent, caller, |_| true, |it| done(it, None)),
+            Ok(sent @ (_, None)) => {
+                // A `born` that has ended may be of any earlier epoch.
+                let would_know = move |it: Origin, cause| {
+                    !has_born || cause != Cause::Superseded || it.epoch == 1
+                };
+                self.send_home(sent, caller, would_know, |it| done(it, None))
+            }
             Ok(sent @ (_, Some(Home { partition, origin, .. }))) => {
-                // A plain store that goes back loses a commit together with its receipt.
-                let would_know = move |it: Origin| it.id == origin.id;
+                // The nodes of an earlier epoch may still have it, and a recovery may go on from them.
+                let would_know = move |it: Origin, _| it == origin;
                 let explain = move |mut unsaved: Unsaved| {
                     if let CommitError::Refused(_, why) = &mut unsaved.error
                         && partition != own

@@ -221,7 +221,7 @@ impl Router {
         };
         // The group may have taken the commit elsewhere before this store went back. With no home to
         // compare, only a store that never has can tell.
-        let would_know = move |it: Origin| match home {
+        let would_know = move |it: Origin, _| match home {
             Some(home) => it == home.origin,
             None => it.epoch == 1 && known.generation(partition) == 0,
         };
