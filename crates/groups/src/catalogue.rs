@@ -14,6 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 #[cfg(feature = "host")]
 use shardroot_types::Answer;
+use shardroot_types::numbers::LEAP;
 use shardroot_types::{Commit, DEEDS_SHARD, Origin, Read, Scan, Seq};
 
 use crate::edits::Edits;
@@ -25,8 +26,9 @@ const STORES: &str = "pool/store/";
 const COUNTED: &str = "pool/census";
 pub(crate) const REVIVED: &str = "pool/revived";
 
-/// A revival passes all `seq`s that may have been lost by this much.
-const LEAP: Seq = 1 << 36;
+/// More than a restored pool's `seq`s rise before its first backup. A leap is below two [`LEAP`]s, and
+/// each reconcile that is cut short takes one.
+pub const LEAPS_OF_A_RESTART: Seq = 16 * LEAP;
 
 /// What one partition may hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,7 +57,7 @@ mod turn;
 mod weights;
 
 pub use ages::Ages;
-pub use catalogue::{Catalogue, Listing};
+pub use catalogue::{Catalogue, LEAPS_OF_A_RESTART, Listing};
 #[cfg(feature = "host")]
 pub use expiry::Expirer;
 pub use fleet::{CATALOGUE, Fault, Fleet, Pool, Result};

@@ -502,7 +502,8 @@ impl<F: Fleet> Mover<'_, F> {
     /// Where a `key` of the source goes, if it is one that moves.
     fn adopt(&self, key: &[u8]) -> Option<(ShardId, Bytes)> {
         let stored = self.booked.from.holds(key, &self.booked.positions)?;
-        Some((self.to().shard_of(keys::hash(stored.stem)), self.to().key(stored.portable)))
+        let lane = crate::numbers::lane_of_marker(key).unwrap_or_else(|| keys::hash(stored.stem));
+        Some((self.to().shard_of(lane), self.to().key(stored.portable)))
     }
 
     /// A commit that [spans lanes](Copy::spans_lanes) has that operation in several shards, and besides

@@ -5,20 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 use shardroot_types::commit::Number;
-use shardroot_types::numbers::PrefixId;
+use shardroot_types::numbers::{Effect, PrefixId, SHARE_OF_LEAP};
 use shardroot_types::{Op, Seq, ShardId};
 
 use crate::fleet::{Ask, Reply, reply};
 use crate::keys::Copy;
 use crate::records::{Part, Site, Survey};
 use crate::{Fleet, Pool, Positions, Result};
-
-/// A revival adds this part of its leap to each number: over 2^32, so more than a prefix can have lost.
-///
-/// The shifts of a range sum to that part of its `revived`, so a later revival passes an earlier one's
-/// appends even from the same backup. And they are small beside a leap, so that a `seq` which passes a
-/// number in one copy also passes what a revival has made of it in another.
-const SHARE_OF_LEAP: Seq = 16;
 
 /// A commit's operations are limited, and a range may be in very many stretches.
 const MOST_MARKERS: usize = 4096;
@@ -49,6 +42,11 @@ pub(crate) fn raise(copy: Copy, id: PrefixId, number: Number) -> impl Iterator<I
     let (id, own) = (id.carried_to(copy.number), copy.shard_of(id.lane().unwrap_or(0)));
     let shards = if id.origin().is_some() { copy.all_shards() } else { own..own + 1 };
     shards.map(move |shard| id.raise(shard, number))
+}
+
+/// The hash of the lane whose number `key` raises, if it is such a marker. It belongs in that one's shard.
+pub(crate) fn lane_of_marker(key: &[u8]) -> Option<u64> {
+    if let Effect::Raise(id, _) = Effect::of_delete(key)? { id.lane() } else { None }
 }
 
 impl<F: Fleet> Pool<F> {

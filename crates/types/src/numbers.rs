@@ -14,7 +14,17 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
 use crate::stored::{self, OWN, POSITION_DIGITS, Pieces, hex};
-use crate::{Op, ShardId};
+use crate::{Op, Seq, ShardId};
+
+/// A revival passes all `seq`s that may have been lost by this much, so a pool below it has had none.
+pub const LEAP: Seq = 1 << 36;
+
+/// A revival adds this part of its leap to each number: over 2^32, so more than a prefix can have lost.
+///
+/// The shifts of a range sum to that part of its `revived`, so a later revival passes an earlier one's
+/// appends even from the same backup. And they are small beside a leap, so that a `seq` which passes a
+/// number in one copy also passes what a revival has made of it in another.
+pub const SHARE_OF_LEAP: Seq = 16;
 
 /// The kinds of marker. Each is followed by two words in 16 hex digits, and then a number.
 const RAISE: u8 = b'#';

@@ -1,6 +1,6 @@
 //! A cluster's backups: the map that its nodes saved, and a root to restore for each partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +10,7 @@ use shardroot_backup::{
     Error, Extracted, Found, Lease, Moment, Place, Restart, Target, Work, extract,
 };
 use shardroot_groups::records::{Site, State, Survey};
-use shardroot_groups::{Observed, Positions, letters_gone};
+use shardroot_groups::{LEAPS_OF_A_RESTART, Observed, Positions, letters_gone};
 use shardroot_store::format::Label;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{DEEDS_SHARD, Info, ShardId};
@@ -134,8 +134,11 @@ impl Archive {
         Ok(Target::last_left(&place)?.map_or(Ok(None), |last| last.find(&place))?)
     }
 
-    /// The highest `seq` that a pool is known to have reached. A last backup that cannot be read must
-    /// not stop the restore of an earlier one.
+    /// The highest `seq` that a pool may have reached. A last backup that cannot be read must not stop
+    /// the restore of an earlier one.
+    ///
+    /// A restart is noted before its partition serves. The last backup may be from before its own one's
+    /// leap, and has no later one's. So each of those counts for all that it can have drawn.
     pub fn highest_seq(&self) -> u64 {
         let of = |it: &Placement| {
             let last = self.last_backup(it.partition).unwrap_or_else(|why| {
@@ -143,9 +146,14 @@ impl Archive {
                 None
             });
             let last = last.filter(|it| it.info.is_pooled());
-            last.map_or(0, |it| it.head.seq).max(it.backed_up_seq)
+            let backed_up = last.map_or(u64::MAX, |it| it.label.map_or(0, |it| it.generation));
+            let noted = self.restarts.get(&it.partition).into_iter().flatten();
+            let since = noted.map(|it| it.generation).filter(|it| *it >= backed_up);
+            (last.map_or(0, |it| it.head.seq).max(it.backed_up_seq), Vec::from_iter(since))
         };
-        self.map.placements.par_iter().map(of).max().unwrap_or(0)
+        let (seqs, since): (Vec<_>, Vec<_>) = self.map.placements.par_iter().map(of).unzip();
+        let restarts = BTreeSet::from_iter(since.concat()).len() as u64;
+        seqs.into_iter().max().unwrap_or(0) + restarts * LEAPS_OF_A_RESTART
     }
 
     /// Whether `roots`, which are of all partitions, lack a complete copy of some of a pool's positions.

@@ -171,8 +171,17 @@ impl Encoded {
 
     /// The same, with `puts` in `shard` as its last operations.
     pub fn with_puts(&self, shard: ShardId, puts: &[(Vec<u8>, Vec<u8>)]) -> Self {
+        self.with_ops(shard, puts.iter().map(|(key, value)| LoggedOp::put(key, value)))
+    }
+
+    /// The same for any `ops`.
+    pub fn with_ops<'a>(
+        &'a self,
+        shard: ShardId,
+        ops: impl ExactSizeIterator<Item = LoggedOp<'a>>,
+    ) -> Self {
         let mut order = take_op_order(&mut self.op_order()).expect("it was encoded here");
-        order.extend(puts.iter().map(|_| shard));
+        order.extend(std::iter::repeat_n(shard, ops.len()));
         let mut bytes = Vec::new();
         put_op_order(&mut bytes, order.into_iter());
         let (entries_at, &Self { is_timed, ahead, .. }) = (bytes.len() as u32, self);
@@ -180,8 +189,7 @@ impl Encoded {
         self.entries().filter(|it| it.shard < shard).for_each(|it| out.copy(self, &it));
         let start = out.begin_entry();
         let own = self.entries().filter(|it| it.shard == shard).flat_map(|it| it.ops());
-        let added = puts.iter().map(|(key, value)| Asked::Logged(LoggedOp::put(key, value)));
-        own.chain(added).for_each(|op| out.push(op));
+        own.chain(ops.map(Asked::Logged)).for_each(|op| out.push(op));
         out.end_entry(shard, start);
         self.entries().filter(|it| it.shard > shard).for_each(|it| out.copy(self, &it));
         out

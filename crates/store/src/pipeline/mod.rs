@@ -24,6 +24,7 @@ mod admit;
 mod backpressure;
 mod batching;
 mod blanks;
+mod counting;
 mod directory;
 mod draft;
 mod encoded;

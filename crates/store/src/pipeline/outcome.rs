@@ -13,7 +13,8 @@ use crate::{Cause, CommitError, Head, Outcome, Receipt};
 const UNRECORDED: &str = "Its identity has no `born` and no record has its number yet, so a repeat \
                           may still apply. Send it again to have that decided";
 const POSTED: &str = "If its group has gone back since an earlier attempt, by a restore or on an older \
-                      disk, its letters may have arrived: read their receivers to find out";
+                      disk, lost nodes may still have it, and its letters may have arrived: read the \
+                      data, and their receivers, to find out";
 
 /// All that was ordered before the commit is saved, and ends at `head`.
 pub(super) fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> Outcome {

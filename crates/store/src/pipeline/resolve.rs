@@ -6,6 +6,7 @@ use std::io::Write;
 use shardroot_types::{Bytes, Conflict, Place, once, preserved};
 
 use super::blanks::{Facts, ahead_of};
+use super::counting::Counting;
 use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
 use super::preserve::{self, Sweep};
@@ -21,6 +22,10 @@ use crate::{
 
 /// The most characters in a counter.
 pub(super) const COUNTER_BYTES: usize = 20;
+
+/// Each pass over a commit settles the appends that go after a key with an earlier pass's number. Other
+/// commits wait meanwhile.
+const MOST_PASSES: usize = 5;
 
 /// A commit that waits to be ordered.
 pub(super) struct Request {
@@ -152,7 +157,7 @@ impl Request {
         is_pooled: bool,
         earlier: &mut impl Earlier,
     ) -> Result<Encoded, Stop> {
-        let is_keyed = self.check_key(earlier)?;
+        self.check_key(earlier)?;
         let conditions = self.conditions.iter().enumerate();
         for (at, condition) in conditions.filter(|it| !matches!(it.1.expect, Expect::Tenure(_))) {
             check(
@@ -165,9 +170,9 @@ impl Request {
             return Ok(std::mem::take(&mut self.ops));
         }
         if !self.is_held {
-            return self.fill((seq, now), (is_pooled, is_keyed), earlier);
+            return self.fill((seq, now), is_pooled, earlier);
         }
-        let logged = self.fill((seq, now), (is_pooled, is_keyed), earlier)?;
+        let logged = self.fill((seq, now), is_pooled, earlier)?;
         preserve::preserve((&self.ops, logged), (self.shelf().expect("it is held"), seq), earlier)
     }
 
@@ -175,39 +180,34 @@ impl Request {
     fn fill(
         &self,
         (seq, now): (Seq, u64),
-        (is_pooled, is_keyed): (bool, bool),
+        is_pooled: bool,
         earlier: &mut impl Earlier,
     ) -> Result<Encoded, Stop> {
         // An append nearly always gets the `seq`, so blanks are first filled in as if all did.
         let mut facts = Facts { seq, now, ahead: BTreeMap::new() };
-        let (out, ahead) = self.resolve_ops(&facts, is_pooled, earlier)?;
-        // Only its record and that one's timer are left, so it changes nothing.
-        if is_keyed && self.skip_unchanged && out.ops().count() == 2 {
-            return Ok(Encoded::default());
+        for _ in 0..MOST_PASSES {
+            let (out, ahead) = self.resolve_ops(&facts, is_pooled, earlier)?;
+            if ahead == facts.ahead || !self.ops.has_blanks {
+                return Ok(out);
+            }
+            facts.ahead = ahead;
         }
-        if ahead.is_empty() || !self.ops.has_blanks {
-            return Ok(out);
-        }
-        facts.ahead = ahead;
-        let (out, ahead) = self.resolve_ops(&facts, is_pooled, earlier)?;
-        if ahead != facts.ahead {
-            let why = "an append cannot go after a key that has the append's own number";
-            return Err(Stop::Failed(CommitError::Invalid(why.into())));
-        }
-        Ok(out)
+        let why = "an append cannot go after a key that has the append's own number, and at most three \
+                   can each go after a key that has the last one's: split the commit";
+        Err(Stop::Failed(CommitError::Invalid(why.into())))
     }
 
-    /// Fails if its idempotency key has a record, and says whether it has such a key.
-    fn check_key(&self, earlier: &mut impl Earlier) -> Result<bool, Stop> {
+    /// Fails if its idempotency key has a record.
+    fn check_key(&self, earlier: &mut impl Earlier) -> Result<(), Stop> {
         for Condition { shard, key, expect } in &self.conditions {
             if let Expect::Once(digest) = expect {
                 return match earlier.get(*shard, key, Need::Value)? {
                     Some(it) => Err(Stop::Failed(once::verdict(digest, it.value, it.version))),
-                    None => Ok(true),
+                    None => Ok(()),
                 };
             }
         }
-        Ok(false)
+        Ok(())
     }
 
     /// The entries, and what [`Facts::ahead`] should have been.
@@ -218,6 +218,7 @@ impl Request {
         earlier: &mut impl Earlier,
     ) -> Result<(Encoded, BTreeMap<u32, Number>), Stop> {
         let (mut out, mut ahead) = (self.ops.blank(), BTreeMap::new());
+        let mut markers = Vec::new();
         // With `skip_unchanged`: for each shard, whether each of its operations stays.
         let mut stays: BTreeMap<ShardId, VecDeque<bool>> = BTreeMap::new();
         for asked in self.ops.entries() {
@@ -227,6 +228,7 @@ impl Request {
             }
             let shard = asked.shard;
             let mut entry = Resolving::begin(&mut out, shard, facts, self.skip_unchanged);
+            entry.counting = Counting::of(is_pooled, facts.seq);
             for (nth, op) in asked.ops().enumerate() {
                 let is_kept = match op {
                     Asked::Add { key, by }
@@ -240,6 +242,7 @@ impl Request {
                     stays.entry(shard).or_default().push_back(is_kept);
                 }
             }
+            markers.extend(entry.counting.take().map(|it| (shard, it.markers)));
             ahead.extend(entry.end().into_iter().map(|(nth, number)| ((shard, nth), number)));
         }
         let ahead = if ahead.is_empty() { BTreeMap::new() } else { out.by_place(&ahead) };
@@ -248,6 +251,9 @@ impl Request {
             out.retain_in_order(|shard| {
                 stays.get_mut(&shard).and_then(VecDeque::pop_front) == Some(true)
             });
+        }
+        for (shard, keys) in markers.iter().filter(|it| !it.1.is_empty()) {
+            out = out.with_ops(*shard, keys.iter().map(|key| LoggedOp::Delete { key }));
         }
         Ok((out, ahead))
     }
@@ -288,12 +294,13 @@ struct Resolving<'a> {
     ahead: Vec<(usize, Number)>,
     /// Made when an operation first reads behind another.
     own: Option<Box<OwnWrites>>,
+    counting: Option<Counting>,
 }
 
 impl<'a> Resolving<'a> {
     fn begin(out: &'a mut Encoded, shard: ShardId, facts: &'a Facts, skip_unchanged: bool) -> Self {
-        let (start, (numbers, ahead, own)) = (out.begin_entry(), Default::default());
-        Self { out, start, shard, facts, skip_unchanged, numbers, ahead, own }
+        let (start, (numbers, ahead, own, counting)) = (out.begin_entry(), Default::default());
+        Self { out, start, shard, facts, skip_unchanged, numbers, ahead, own, counting }
     }
 
     fn end(self) -> Vec<(usize, Number)> {
@@ -323,7 +330,10 @@ impl<'a> Resolving<'a> {
             Asked::Append { prefix, value } => {
                 let own_last = self.numbers.get(prefix).copied();
                 let last = earlier.last_number(shard, prefix, seq)?.max(own_last);
-                let number = next_number(shard, prefix, seq, last)?;
+                let mut number = next_number(shard, prefix, seq, last)?;
+                if let Some(counting) = &mut self.counting {
+                    number = counting.settle((shard, prefix), number, earlier)?;
+                }
                 if number != seq.into() {
                     self.ahead.push((nth, number));
                 }

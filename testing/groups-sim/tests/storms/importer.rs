@@ -1,7 +1,7 @@
 //! A group that imports very many prefixes with other systems' numbers, appends to them and empties them.
 //!
 //! No appended key may repeat or fall, even below one that a revival has lost. Without a revival each is
-//! exactly the next. And whatever the numbers are, no `seq` follows them.
+//! exactly the next, but for one skip past an import in a store whose `seq`s have leapt. And whatever the numbers are, no `seq` follows them.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use shardroot_groups::records::Pace;
 use shardroot_groups::{Position, Positions, Seat, Translator, keys};
 use shardroot_store::{Answer, Commit, CommitError, Group, Op, Read, Scan, Seq, ShardId, Store};
 use shardroot_types::commit::{Number, numbered_key, split_number};
-use shardroot_types::numbers::PrefixId;
+use shardroot_types::numbers::{LEAP, PrefixId};
 
 use crate::races::founded;
 use crate::storm::Storm;
@@ -49,6 +49,8 @@ struct Prefix {
     name: String,
     /// The highest number that it ever had, even in a commit that was lost.
     highest: Number,
+    /// An append has had its one skip.
+    has_skipped: bool,
     /// The importer's, when it got that.
     doubts: u64,
     home: (u32, u32, Seq),
@@ -126,6 +128,7 @@ impl Importer {
                 lane: self.rng.u32(LANES),
                 name: format!("m/{at}/{nth}/"),
                 highest,
+                has_skipped: false,
                 doubts,
                 home,
             }
@@ -182,8 +185,10 @@ impl Importer {
             let number_of = |key: Option<Vec<u8>>| key.map(|it| split_number(&it).unwrap().1);
             let (number, Prefix { name, highest, .. }) = (number_of(key).unwrap(), &*prefix);
             assert!(number > *highest, "{name} has had {highest}, and now got {number}");
+            let skips = seq >= LEAP && *highest > seq.into() && !prefix.has_skipped;
             if prefix.doubts == self.doubts {
-                assert_eq!(number, (highest + 1).max(seq.into()), "{name} has skipped");
+                let skip = Number::from(if skips { seq / 4096 } else { 0 });
+                assert_eq!(number, (highest + 1 + skip).max(seq.into()), "{name} has skipped");
             }
             let (is_ahead, is_revived) = (number > seq.into(), prefix.home.2 != self.home.2);
             let news = [
@@ -192,6 +197,7 @@ impl Importer {
                 ("lost an append", is_revived && number_of(before).is_some_and(|it| it < *highest)),
             ];
             news.into_iter().filter(|it| is_ahead && it.1).for_each(|it| storm.count(it.0));
+            prefix.has_skipped = seq >= LEAP && number > Number::from(seq) + 1;
             (prefix.highest, prefix.doubts, prefix.home) = (number, self.doubts, self.home);
         }
     }
@@ -303,4 +309,28 @@ fn so_do_those_that_are_known_only_by_an_alias() {
         importer.append_to_all(&mut storm);
     }
     assert_eq!(storm.tally["appended after a revival"], 6000);
+}
+
+/// Bug 1748.
+#[test]
+fn an_import_that_is_made_again_after_each_revival_gets_no_lost_number() {
+    let (mut storm, mut importer) = (founded(), Importer::new(0));
+    let at = importer.find(&storm).unwrap().index;
+    storm.partitions[at].back_up();
+    let (imported, mut highest): (Number, Number) = (1_512_085_950_000_216, 0);
+    for _ in 0..3 {
+        let owner = importer.find(&storm).unwrap();
+        let import = Commit::new().put(1, numbered_key(b"m/", imported), "");
+        importer.send(&mut storm, &owner, import).unwrap();
+        let [first, second] = [(); 2].map(|()| {
+            importer.send(&mut storm, &owner, Commit::new().append(1, "m/", "")).unwrap();
+            let key = importer.last_keys(&owner, vec![(1, "m/".into())]).remove(0).unwrap();
+            split_number(&key).unwrap().1
+        });
+        assert!(first > highest, "{highest} was lost, and an append got {first}");
+        assert_eq!(second, first + 1);
+        highest = second;
+        storm.partitions[at].restore();
+        storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+    }
 }
