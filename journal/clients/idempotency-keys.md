@@ -32,10 +32,30 @@ A condition on a version that has passed can never hold again, and would need no
 
 `refused` would need the same record, which would spend the key on a passing overload, and could seldom be written then. So a keyed commit is never refused.
 
+## Letters
+
+A repeat after a restore must not deliver its letter again (bug 1725). But a key may be used again after eleven minutes, and that commit's letter must come.
+
+| A stub stops the letter if | Why not, or why |
+|---|---|
+| It is of another course, as for identities | A key that is used again after any election would debit, and never credit |
+| It is of another revival | The same, after a restore that kept the first use |
+| It is under eleven minutes old at the receiver | A delivery may be late by any time, on either side |
+| The record lasts as long as a stub | A week of records, and no key could be used again |
+| The two commits are close by the wall clock | A clock that is set back would lose a letter |
+| **They are close by the range's clock, or the second is earlier** | That clock times the record. So the second can have run only if the first was undone. Chosen |
+
+The time is known only when the commit is ordered, and an append takes no blanks. So the append only draws the id, and a put with blanks fills the letter in.
+
+## A restore of one group
+
+Keys must outlive `erase`, and must not outlive `erase` and `load` (bug 1726). Only `load` knows the moment, as its dump's `seq`.
+A mark that turns later records into errors would do for one restore, and be wrong after two. To end all keys would apply earlier commits twice. So a node deletes just the later ones.
+
 ## Checks
 
 - `groups-sim`'s `keyed` runs the real rules on a real store, for two gateways in all 416 orders. Each step is answered, lost or refused, while a third party changes the condition twice. With the conflict's record left out, it fails.
 - `test_idempotency.py` forces the paused gateway's order on real processes, and repeats a commit through a crash, an election, a move and an erasure.
 - `testing/gateway` is the storm.
 
-**Left open.** A restore takes a record back with its commit, and no letter. Ten minutes count until a repeat reaches the node, with one more as slack.
+**Left open.** Ten minutes count until a repeat reaches the node, with one more as slack.

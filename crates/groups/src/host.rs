@@ -100,6 +100,7 @@ impl Host {
         store: &Store,
         (conditions, ops, carry): (Vec<Condition>, Vec<Op>, Carry),
     ) -> impl Future<Output = Result<Reply>> + use<> {
+        let is_letter = crate::post::is_delivery(&ops);
         let commit = Commit { conditions, ops, ..Commit::new() };
         let piece = match carry {
             Carry::Nothing => Ok(None),
@@ -115,11 +116,13 @@ impl Host {
             Some(piece) => store.take_over(commit, piece).left_future(),
             None => store.commit_own(commit).right_future(),
         });
-        async {
+        async move {
             outcome?.await.map(|receipt| Reply::Commit(receipt.seq)).map_err(|error| match error {
                 CommitError::Conflict(why) | CommitError::Refused(Cause::Held, why) => {
                     Fault::Changed(why)
                 }
+                // What its receiver has keeps it from applying, as in a conflict. So it is set aside.
+                CommitError::Invalid(why) if is_letter => Fault::Changed(why),
                 CommitError::Invalid(_) | CommitError::Refused(Cause::DiskFull, _) => {
                     Fault::Refused(error.to_string())
                 }

@@ -1,24 +1,40 @@
-//! Idempotency keys. Attempts under one key know nothing of each other, and any may be delayed for long.
+//! Idempotency keys. Attempts under one key know nothing of each other, and any may be delayed.
 //!
 //! A key has one [record](shardroot_types::once), which is an own key of its group's position and has a
 //! timer. So it moves with the group, outlives an erasure, and shows nowhere. These always hold:
 //!
-//! 1. A commit that changes anything puts the record too, and runs only if there is none.
+//! 1. A commit with any operation puts the record too, and runs only if there is none. One that changes
+//!    nothing must write nothing, so none may have `skip_unchanged`.
 //! 2. A conflict is told only once the record says so. Its conditions may hold again by the time that
 //!    an earlier attempt arrives, and nothing else would stop that one.
-//! 3. So is a legal hold's refusal, which no retry would get past. No other attempt is called refused,
-//!    since that would take the same record, and end the key's use.
+//! 3. So are *invalid*, which may depend on what the group has, and a legal hold's refusal. No other attempt
+//!    is called refused, since that would take the same record, and end the key's use.
+//! 4. No attempt outlives the record: see [`TRY_LASTS`].
+//! 5. A record goes when its commit is [taken back](TakeBack). Its letters have [stubs](crate::post).
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use ring::digest::{self, SHA256};
 use shardroot_types::once::{self, Fate};
 use shardroot_types::{
-    Ahead, Blank, Cause, Commit, CommitError, Condition, Conflict, Expect, Fill, Group, Op,
-    Outcome, Place, Receipt, Seq,
+    Ahead, Blank, Cause, Commit, CommitError, Condition, Conflict, Expect, Fill, Group, Item, Op,
+    Outcome, Page, Place, Receipt, Result as Found, Scan, Seq,
 };
 
 use crate::keys::{self, Copy};
-use crate::{Position, timers};
+use crate::{Position, post, timers};
+
+/// An attempt sends nothing once it is this old. A record [lasts](once::LIFE) a minute longer than is
+/// promised, and the rest of that is for the sockets of a gateway and a node. Each drops what has waited
+/// in those while it stood still, and a node drops a caller that does.
+pub const TRY_LASTS: Duration = Duration::from_secs(30);
+
+const DIGEST_DIGITS: usize = 16;
+/// The most records that one commit takes back.
+const PAGE: usize = 4096;
+const SKIPS: &str = "a commit with an idempotency key cannot have `skip_unchanged`, since one that changes \
+                     nothing would save no key, and an earlier try could then still apply: leave out one of them";
 
 /// One caller's try at a commit with a key. Send [`next`](Self::next) until [`hear`](Self::hear) ends it.
 #[derive(Clone, Debug)]
@@ -31,7 +47,7 @@ pub struct Attempt {
 #[derive(Clone, Debug)]
 enum Step {
     Run,
-    /// It has met this conflict, or a hold, which it must record.
+    /// It has met this verdict, which it must record.
     Record(CommitError),
     /// Another has saved the commit, and a root is needed that has it.
     Root(Seq, Ahead),
@@ -43,6 +59,7 @@ impl Attempt {
         let why = match (&commit.group, &commit.id) {
             (None, _) => "an idempotency key needs a group: in a plain partition, give an `id`",
             (_, Some(_)) => "give an idempotency key or an `id`, not both",
+            _ if commit.skip_unchanged => SKIPS,
             _ => return Ok(Self { commit, key, step: Step::Run }),
         };
         Err(CommitError::Invalid(why.into()))
@@ -75,9 +92,15 @@ impl Attempt {
                 let why = "a legal hold refused an earlier try under this idempotency key";
                 return Some(Err(CommitError::Refused(Cause::Held, why.into())));
             }
+            (Some(Fate::Invalid), ..) => {
+                let why = "an earlier try under this idempotency key was invalid: take a new key";
+                return Some(Err(CommitError::Invalid(why.into())));
+            }
             (Some(fate), ..) => return Some(Err(self.conflict_of(fate))),
-            (_, conflict @ CommitError::Conflict(_), Step::Run) if has_effects => {
-                Step::Record(conflict)
+            (_, verdict @ (CommitError::Conflict(_) | CommitError::Invalid(_)), Step::Run)
+                if has_effects =>
+            {
+                Step::Record(verdict)
             }
             (_, held @ CommitError::Refused(Cause::Held, _), Step::Run) => Step::Record(held),
             (_, CommitError::Refused(cause, why), _) => {
@@ -92,8 +115,10 @@ impl Attempt {
     }
 
     fn fate_of(&self, conflict: &CommitError) -> Fate {
-        if let CommitError::Refused(Cause::Held, _) = conflict {
-            return Fate::Held;
+        match conflict {
+            CommitError::Refused(Cause::Held, _) => return Fate::Held,
+            CommitError::Invalid(_) => return Fate::Invalid,
+            _ => {}
         }
         let Some(conflict) = Conflict::parse(&conflict.to_string()) else { return Fate::Conflict };
         let is_it = |op: &Op| match op {
@@ -111,7 +136,7 @@ impl Attempt {
         let culprit = match fate {
             Fate::Condition(at) => self.commit.conditions.get(at).map(|it| (it.shard, &it.key)),
             Fate::Op(at) => self.commit.ops.get(at).and_then(keys::of_op),
-            Fate::Saved(..) | Fate::Conflict | Fate::Held => None,
+            Fate::Saved(..) | Fate::Conflict | Fate::Held | Fate::Invalid => None,
         };
         let named = culprit.and_then(|(lane, key)| {
             Some(Conflict {
@@ -136,6 +161,9 @@ pub(crate) fn take(commit: &mut Commit) -> Result<Option<(Bytes, Bytes)>, String
     if !(1..=once::KEY_BYTES).contains(&key.len()) {
         return Err(format!("an idempotency key has 1 to {} bytes", once::KEY_BYTES));
     }
+    if commit.skip_unchanged {
+        return Err(SKIPS.into());
+    }
     if fate.len() > once::FATE_BYTES || fate.starts_with(once::SAVED.as_bytes()) {
         return Err("`once` is empty, or names the part of its commit that had a conflict".into());
     }
@@ -154,13 +182,13 @@ pub(crate) fn place(
     let hash = u128::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"));
     // The last byte keeps it from ending in 20 digits, as an appended key does.
     let key = copy.own_key(position, &[], format!("i{hash:032x}-").as_bytes());
-    let (shard, digest) = (copy.first_shard, Bytes::from(format!("{digest:016x}")));
+    let (shard, digest) = (copy.first_shard, Bytes::from(format!("{digest:0DIGEST_DIGITS$x}")));
     let record = if fate.is_empty() {
         let value = Bytes::from([&digest, once::SAVED.as_bytes()].concat());
         let blanks = [Blank::of_value(value.len(), Fill::Ahead)].into();
         (!commit.ops.is_empty()).then(|| Op::PutWith { shard, key: key.clone(), value, blanks })
     } else {
-        (commit.conditions, commit.ops, commit.skip_unchanged) = Default::default();
+        (commit.conditions, commit.ops) = Default::default();
         Some(Op::Put { shard, key: key.clone(), value: [&digest[..], &fate].concat().into() })
     };
     if let Some(record) = record {
@@ -169,4 +197,51 @@ pub(crate) fn place(
             .extend([record, timers::set(copy, &key, None, once::LIFE, commit.ops.len() + 1)]);
     }
     commit.conditions.push(Condition { shard, key, expect: Expect::Once(digest) });
+}
+
+/// Deletes what a group's position has noted of the commits and letters after some `seq`, once the group
+/// has gone back to that. Their repeats then apply again. A record of any other fate stands.
+pub struct TakeBack {
+    /// What is left of its records' timers, and of its stubs.
+    scans: Vec<Scan>,
+    after: Seq,
+}
+
+impl TakeBack {
+    /// That of the group at `position`, which is back at `after`.
+    pub fn new(copy: Copy, position: Position, after: Seq) -> Self {
+        let prefixes =
+            [timers::queue(copy, (position, &[])), copy.own_key(position, &[], &[post::STUB])];
+        let scans = prefixes.map(|it| Scan::prefix(copy.first_shard, it).limit(PAGE)).into();
+        Self { scans, after }
+    }
+
+    /// The next commit to save, through a function that scans its store.
+    pub fn next(&mut self, scan: impl Fn(Scan) -> Found<Page>) -> Found<Option<Commit>> {
+        while let Some(range) = self.scans.pop() {
+            let (shard, Page { entries, cursor }) = (range.shard, scan(range.clone())?);
+            self.scans.extend(cursor.map(|it| range.resume(it)));
+            let mut commit = Commit::new();
+            for Item { key, value, .. } in entries.into_iter().filter(|it| it.version > self.after)
+            {
+                // A record goes with its timer, which would otherwise cut the next one's life short.
+                if shardroot_types::timers::split(&key).is_some() {
+                    let record = Bytes::from([&key[..keys::group_len(&key)], &value].concat());
+                    let found = scan(Scan::prefix(shard, record.clone()))?.entries;
+                    if !found
+                        .iter()
+                        .any(|it| it.value.get(DIGEST_DIGITS) == once::SAVED.as_bytes().first())
+                    {
+                        continue;
+                    }
+                    commit = commit.delete(shard, record);
+                }
+                commit = commit.delete(shard, key);
+            }
+            if !commit.ops.is_empty() {
+                return Ok(Some(commit));
+            }
+        }
+        Ok(None)
+    }
 }

@@ -13,13 +13,17 @@
 //! Two histories of a sender may each have saved one commit, in different courses. So a letter has the
 //! *stamp* of its commit's identity, and leaves a *stub* at its receiver if it may have such a double.
 //!
+//! An idempotency key may be used again once its record has gone. So such a letter has its commit's time, on
+//! the clock of that record's timer. One history cannot save it twice within a record's life, so a letter
+//! that comes so soon after its stub's, or before it, is a double.
+//!
 //! | Own key | Of | Value |
 //! |---|---|---|
 //! | `oRECEIVER-ID` | The sender | An [`Envelope`] |
 //! | `pRECEIVER-` | The sender | What has been [`Delivered`]. With none, every letter waits |
 //! | `oPAIRRECEIVER-ID`, `pPAIRRECEIVER-` | Nobody | The same for a sender that was [erased](Letters::disown), at its position |
 //! | `hPOSITION-PAIR-COURSE` | Nobody | The last id of that course that came from the sender at that position |
-//! | `nPAIR-STAMP` | Nobody | A stub: the letter's course |
+//! | `nPAIR-STAMP` | Nobody | A stub: the letter's course, or a keyed one's time |
 //! | `mSENDER-REVIVED` | The receiver | A *named* mark, for the letters that release 0.4.0 posted and may deliver |
 //!
 //! Marks and stubs outlast an erasure, so they have only a hash of the two names, `PAIR`. They lie at the
@@ -39,8 +43,9 @@ use bytes::Bytes;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use shardroot_types::commit::{NUMBER_DIGITS, split_number};
-use shardroot_types::{Commit, Identity, Item, Letter, Op, Scan, Seq, limits};
-use xxhash_rust::xxh3::xxh3_128;
+use shardroot_types::timers::Skew;
+use shardroot_types::{Blank, Commit, Fill, Identity, Item, Letter, Op, Scan, Seq, limits};
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 pub use self::courier::{Courier, ROUND_BYTES, Round};
 pub use self::gone::{Gone, letters_gone};
@@ -53,7 +58,7 @@ use crate::{Position, Result, Seat, Translator};
 /// What the rest of each kind of key begins with. A search needs the last two to be neighbours.
 const MARK: u8 = b'h';
 const NAMED_MARK: u8 = b'm';
-const STUB: u8 = b'n';
+pub(crate) const STUB: u8 = b'n';
 const OUTBOX: u8 = b'o';
 const DELIVERED: u8 = b'p';
 
@@ -66,6 +71,8 @@ const SETBACKS: [&str; 2] = [REVIVED, RECALLED];
 
 /// The first byte of an envelope. Release 0.4.0 refuses it, as it must: it would look for a named mark.
 const FORMAT: u8 = 2;
+/// Keeps the stamps of idempotency keys apart from those of identities.
+const KEYED: u64 = 1;
 /// A stub stays at least this long.
 const STUBS_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Of stored keys and values in a letter. Its text is under five times that, and must fit a value.
@@ -109,6 +116,9 @@ struct Envelope {
     /// Release 0.4.0 posted it.
     #[serde(skip)]
     is_named: bool,
+    /// A keyed commit's stamp and time. They follow the rest, where release 0.6.0 does not look.
+    #[serde(skip)]
+    keyed: Option<(u128, u64)>,
 }
 
 /// How far an outbox has been delivered.
@@ -136,8 +146,8 @@ struct Arrival {
 
 #[cfg(feature = "host")]
 impl Author {
-    /// That of `store`, for a commit with this identity. If that `is_in_doubt`, its `since` may be of a
-    /// history that was undone with no revival.
+    /// That of `store`, for a commit with this identity. If that `is_in_doubt`, a history may be undone
+    /// with no revival: the one of its `since`, or this one, as that of a sole voter can be.
     pub fn of(store: &shardroot_store::Store, is_in_doubt: bool, id: Option<&Identity>) -> Self {
         let (line, since) = (store.own_line(), id.and_then(|id| id.since));
         let is_first = !is_in_doubt && since.is_some_and(|seq| store.line_of(seq) == line);
@@ -151,12 +161,17 @@ impl Envelope {
     }
 
     fn decode(bytes: &[u8]) -> shardroot_types::Result<Self> {
-        if let Some(Ok(envelope)) = bytes.strip_prefix(&[FORMAT]).map(postcard::from_bytes) {
-            return Ok(envelope);
+        if let Some(Ok((envelope, rest))) =
+            bytes.strip_prefix(&[FORMAT]).map(postcard::take_from_bytes)
+        {
+            let keyed = |(stamp, time): (&[u8; 16], _)| {
+                Some((u128::from_le_bytes(*stamp), keys::hex(time)?))
+            };
+            return Ok(Self { keyed: rest.split_first_chunk().and_then(keyed), ..envelope });
         }
         let (revived, lanes, ops) = records::decode(bytes)?;
         let (stamp, course, may_repeat) = (None, revived, false);
-        Ok(Self { revived, lanes, ops, stamp, course, may_repeat, is_named: true })
+        Ok(Self { revived, lanes, ops, stamp, course, may_repeat, is_named: true, keyed: None })
     }
 }
 
@@ -307,15 +322,26 @@ fn own_key(
     copy.own_key(position, owner, &[&rest, &b"-"[..], tail.as_bytes()].concat())
 }
 
-/// The operation that puts `letter` in an outbox of `sender`, and its digest. It fails if no receiver
-/// could take it.
+/// Whether `ops` deliver a letter. They then end with its mark, and at most two other notes.
+#[cfg(feature = "host")]
+pub(crate) fn is_delivery(ops: &[Op]) -> bool {
+    let is_mark = |key: &[u8]| {
+        keys::split(key).is_some_and(|(_, it)| {
+            it.stem.ends_with(b"!") && it.portable.get(it.stem.len()) == Some(&MARK)
+        })
+    };
+    ops.iter().rev().take(3).any(|op| matches!(op, Op::Put { key, .. } if is_mark(key)))
+}
+
+/// Has `commit`, which may have an idempotency `key`, put `letter` in an outbox of `sender`. It gives the
+/// letter's digest, and fails if no receiver could take it.
 pub(crate) fn post(
-    (sender, id): (&[u8], Option<&Identity>),
+    (sender, commit, key): (&[u8], &mut Commit, Option<&Bytes>),
     copy: Copy,
     (revived, author): (Seq, Author),
     letter: Letter,
-) -> Result<(Op, [u8; 8]), String> {
-    let Letter { to, ops } = letter;
+) -> Result<[u8; 8], String> {
+    let (Letter { to, ops }, id) = (letter, commit.id.as_ref());
     let mut trial = Commit { ops: ops.clone(), ..Commit::new().id("", 0) };
     if trial.is_erasure()
         || ops.iter().any(|op| matches!(op, Op::SetRetention { .. } | Op::Backdate { .. }))
@@ -340,6 +366,21 @@ pub(crate) fn post(
     let may_repeat = author.may_repeat || id.is_some_and(is_bare);
     let (lanes, course) = (to.lanes, revived ^ author.line);
     let value =
-        Envelope { revived, lanes, ops, stamp, course, may_repeat, is_named: false }.encode();
-    Ok((Op::Append { shard: copy.first_shard, prefix, value }, scope.digest))
+        Envelope { revived, lanes, ops, stamp, course, may_repeat, is_named: false, keyed: None }
+            .encode();
+    let shard = copy.first_shard;
+    let Some(key) = key else {
+        commit.ops.push(Op::Append { shard, prefix, value });
+        return Ok(scope.digest);
+    };
+    // An append has no blanks, so it only draws the id.
+    let stamp = xxh3_128_with_seed(&[&scope.digest[..], key].concat(), KEYED).to_le_bytes();
+    let value = Bytes::from([&value[..], &stamp].concat());
+    let blanks = [
+        Blank::of_key(prefix.len(), Fill::Number(commit.ops.len() as u32)),
+        Blank::of_value(value.len(), Fill::Deadline(Duration::ZERO, Skew::key(copy.number))),
+    ];
+    commit.ops.push(Op::Append { shard, prefix: prefix.clone(), value: Bytes::new() });
+    commit.ops.push(Op::PutWith { shard, key: prefix, value, blanks: blanks.into() });
+    Ok(scope.digest)
 }

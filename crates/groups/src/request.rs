@@ -144,11 +144,9 @@ impl Translator {
                 return Err(blame("a commit may have one for each group; join them".into()));
             }
             let revived = seat.map_or(0, |seat| seat.revived);
-            let (op, own) =
-                post::post((&group.name, commit.id.as_ref()), copy, (revived, self.author), letter)
-                    .map_err(blame)?;
+            let from = (&group.name[..], &mut *commit, keyed.as_ref().map(|it| &it.0));
+            let own = post::post(from, copy, (revived, self.author), letter).map_err(blame)?;
             digest.add(14, self.lane(0)?, 0, &name, &own);
-            commit.ops.push(op);
         }
         if let Some((key, fate)) = keyed {
             let of_commit = digest.0;
@@ -157,6 +155,7 @@ impl Translator {
         }
 
         if let Some(id) = &mut commit.id {
+            let is_bare = id.is_bare();
             let copy = if id.follows_group() { copy.number } else { Scope::STAYS };
             if let Some(seat) = seat.filter(|_| {
                 id.is_born_in_group && id.born != Some(shardroot_types::Identity::FINDS_OUT)
@@ -166,7 +165,8 @@ impl Translator {
             }
             // An identity that stays in its store is judged by that store's epoch.
             let is_revived = id.follows_group() && seat.is_some_and(|it| it.revived != id.revived);
-            id.may_have_posted = is_revived && !receivers.is_empty();
+            // Nodes that were lost may still have the commit, and a later recovery may go on from them.
+            id.may_have_posted = is_revived && (!receivers.is_empty() || !is_bare);
             let group = self.lane(0)?.hash.to_le_bytes();
             id.scope = Some(Scope { copy, digest: digest.0.to_le_bytes(), group });
         }

@@ -211,6 +211,12 @@ impl Port {
     pub async fn next(&self) -> (TcpStream, SocketAddr) {
         net::next(&self.socket).await
     }
+
+    /// Whether no connection waits. It asks the system, since the runtime may not have heard yet.
+    pub fn is_idle(&self) -> bool {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
+    }
 }
 
 async fn resolve(addr: &str) -> io::Result<SocketAddr> {

@@ -112,8 +112,8 @@ pub struct Identity {
     pub is_born_in_group: bool,
     /// Set by a client from `home`: the `revived` of the group's range before the first attempt.
     pub revived: Seq,
-    /// Set by a node, if the commit has letters and its group has another `revived` now. A restore may
-    /// then have taken back an attempt and its receipt, but not its letters.
+    /// Set by a node, if the commit has letters or a `born`, and its group has another `revived` now. A
+    /// recovery may then have taken back an attempt's receipt, but not its letters or every copy of it.
     pub may_have_posted: bool,
     /// Set by a node. Unless it is a retry, the commit is invalid for this reason, and uses up no number.
     pub flaw: Option<Box<str>>,

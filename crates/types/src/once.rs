@@ -34,6 +34,8 @@ pub enum Fate {
     Conflict,
     /// A legal hold refused it.
     Held,
+    /// It was invalid, perhaps only by what its group had then.
+    Invalid,
 }
 
 impl Commit {
@@ -69,7 +71,8 @@ impl Fate {
         let Some(ahead) = fate.strip_prefix(SAVED) else {
             let place = |word| fate.strip_prefix(word)?.parse().ok();
             let named = place("if ").map(Self::Condition).or(place("op ").map(Self::Op));
-            return Some(named.unwrap_or(if fate == "held" { Self::Held } else { Self::Conflict }));
+            let plain = [Self::Held, Self::Invalid].into_iter().find(|it| it.spell() == fate);
+            return Some(named.or(plain).unwrap_or(Self::Conflict));
         };
         let ahead = match (ahead.get(..10)?.parse().ok()?, ahead.get(10..)?.parse().ok()?) {
             (0, 0) => Ahead::None,
@@ -87,6 +90,7 @@ impl Fate {
             Self::Op(at) => format!("op {at}"),
             Self::Conflict => "conflict".into(),
             Self::Held => "held".into(),
+            Self::Invalid => "invalid".into(),
         }
     }
 }
@@ -94,7 +98,8 @@ impl Fate {
 #[test]
 fn each_fate_survives_its_record() {
     let aheads = [Ahead::None, Ahead::Unknown, Ahead::One { op: 0, number: u64::MAX }];
-    let failures = [Fate::Condition(0), Fate::Op(99_999), Fate::Conflict, Fate::Held];
+    let failures =
+        [Fate::Condition(0), Fate::Op(99_999), Fate::Conflict, Fate::Held, Fate::Invalid];
     for fate in aheads.map(|it| Fate::Saved(7, it)).into_iter().chain(failures) {
         let record = format!("digest{}", fate.spell());
         assert_eq!(Fate::in_verdict(&verdict(b"digest", record.as_bytes(), 7)), Some(fate));

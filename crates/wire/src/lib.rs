@@ -2,6 +2,7 @@
 //!
 //! The protocol is defined in `proto/`. This crate adds conversions to and from the store's types.
 
+mod age;
 mod change_stream;
 mod codec;
 mod commit;
@@ -24,6 +25,7 @@ mod tls;
 use shardroot_types::{Bytes, Head, Level, Levels, Root, limits};
 use tonic::Status;
 
+pub use age::Age;
 pub use change_stream::{ChangeStream, Counted};
 pub use codec::{check_length, decode};
 pub use commit::is_undecided;

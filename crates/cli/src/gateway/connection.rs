@@ -207,7 +207,7 @@ fn departure(socket: &TcpStream) -> Ready {
 }
 
 /// A whole response, where the HTTP library has no way to give one.
-fn response(Trouble { status, failure }: Trouble) -> Vec<u8> {
+fn response(Trouble { status, failure, .. }: Trouble) -> Vec<u8> {
     let body = reply::line(&failure);
     let fields = format!("content-type: {JSON}\r\ncontent-length: {}", body.len());
     [format!("HTTP/1.1 {status}\r\n{fields}\r\nconnection: close\r\n\r\n").into(), body].concat()

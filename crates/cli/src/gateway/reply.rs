@@ -22,6 +22,8 @@ pub type Reply = Response<Either<Whole<Bytes>, UnsyncBoxBody<Bytes, Infallible>>
 pub struct Trouble {
     pub status: StatusCode,
     pub failure: Failure,
+    /// It is invalid by this gateway's settings, or by its caller's present certificate.
+    is_own: bool,
 }
 
 pub fn whole(status: StatusCode, kind: &'static str, body: impl Into<Bytes>) -> Reply {
@@ -60,7 +62,7 @@ impl Trouble {
     }
 
     pub fn denied(why: impl Into<String>) -> Self {
-        Self::invalid(why).with_status(StatusCode::FORBIDDEN)
+        Self { is_own: true, ..Self::invalid(why).with_status(StatusCode::FORBIDDEN) }
     }
 
     pub fn refused(why: impl Into<String>) -> Self {
@@ -78,14 +80,15 @@ impl Trouble {
     /// For a request that never came whole, and so may have been a retry.
     pub fn too_slow(why: String) -> Self {
         let failure = Failure::new("unknown", format!("the request came too slowly: {why}"));
-        Self { status: StatusCode::REQUEST_TIMEOUT, failure }
+        Self::from(failure).with_status(StatusCode::REQUEST_TIMEOUT)
     }
 
-    /// The gateway's own refusal says nothing of an earlier attempt, which another may have taken.
+    /// What depends on this gateway says nothing of an earlier attempt, which another may have taken.
+    /// Only a request that every gateway would turn away stays invalid.
     pub fn of_a_possible_retry(self) -> Self {
         match self.failure.error {
             "refused" => Failure { error: "unknown", ..self.failure }.into(),
-            _ if self.status == StatusCode::FORBIDDEN => {
+            _ if self.is_own => {
                 Self { failure: Failure { error: "unknown", ..self.failure }, ..self }
             }
             _ => self,
@@ -95,7 +98,7 @@ impl Trouble {
 
 impl From<Failure> for Trouble {
     fn from(failure: Failure) -> Self {
-        Self { status: status_of(&failure), failure }
+        Self { status: status_of(&failure), failure, is_own: false }
     }
 }
 
@@ -103,8 +106,11 @@ impl From<Full> for Trouble {
     fn from(full: Full) -> Self {
         match full {
             Full::ForNow => Self::overloaded(full),
-            Full::ForGood => Self::invalid(format!("request too large: {full}"))
-                .with_status(StatusCode::PAYLOAD_TOO_LARGE),
+            Full::ForGood => Self {
+                status: StatusCode::PAYLOAD_TOO_LARGE,
+                is_own: true,
+                ..Self::invalid(format!("request too large: {full}"))
+            },
         }
     }
 }
@@ -119,7 +125,19 @@ impl From<Error> for Trouble {
 }
 
 impl From<Trouble> for Reply {
-    fn from(Trouble { status, failure }: Trouble) -> Self {
+    fn from(Trouble { status, failure, .. }: Trouble) -> Self {
         whole(status, JSON, line(&failure))
     }
+}
+
+#[test]
+fn only_what_every_gateway_turns_away_is_invalid_for_a_retry() {
+    let verdict = |it: Trouble| {
+        let Trouble { status, failure, .. } = it.of_a_possible_retry();
+        (status.as_u16(), failure.error)
+    };
+    assert_eq!(verdict(Full::ForGood.into()), (413, "unknown"));
+    assert_eq!(verdict(Full::ForNow.into()), (504, "unknown"));
+    assert_eq!(verdict(Trouble::denied("no")), (403, "unknown"));
+    assert_eq!(verdict(Trouble::invalid("no JSON")), (400, "invalid"));
 }

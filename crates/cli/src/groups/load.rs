@@ -37,6 +37,7 @@ const NO_SHARD: &str = "without `shard`, nothing shows whether this dump is whol
 #[derive(Deserialize)]
 struct RawLine {
     root: Option<IgnoredAny>,
+    seq: Option<Seq>,
     store: Option<IgnoredAny>,
     group: Option<String>,
     group_base64: Option<String>,
@@ -76,7 +77,8 @@ struct Signs {
 }
 
 enum Line {
-    First(Ending),
+    /// With its `seq`, if the dump is of the group that is loaded.
+    First(Ending, Option<Seq>),
     /// It has a value with its age, a timer, or both.
     Entry {
         lane: Bytes,
@@ -190,8 +192,11 @@ pub async fn run(
     {
         is_empty = false;
         match line? {
-            Line::First(next) => {
+            Line::First(next, own_seq) => {
                 ensure!(may_end, input.mistake(CUT_SHORT));
+                if let Some(seq) = own_seq {
+                    super::load_keys::take_back(&reader, seq).await?;
+                }
                 may_end = matches!(next, Ending::Anywhere);
                 ending = next;
             }
@@ -242,14 +247,15 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         if !crate::json::is_first_of_a_dump(text) {
             return Err("this is not the first line of a dump: give what `dump` printed".into());
         }
-        return Ok(Line::First(match raw.ends_at {
+        let ending = match raw.ends_at {
             _ if raw.last => Ending::Anywhere,
             _ if raw.store.is_some() || group.is_some() || raw.positions.is_some() => {
                 Ending::Marked
             }
             Some(mark) => Ending::At(mark),
             None => Ending::Unsaid,
-        }));
+        };
+        return Ok(Line::First(ending, raw.seq.filter(|_| group.as_ref() == Some(&target.name))));
     }
     let signs = Signs { shard: raw.shard, has_group: group.is_some(), is_last: raw.last };
     if let Some(other) = group.filter(|it| *it != target.name) {

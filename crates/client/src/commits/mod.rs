@@ -251,7 +251,7 @@ impl Traffic for Commits {
         let settled_below = window.first_index();
         let is_first = window.peek().is_some_and(|slot| slot.sends == 0);
         let Some((number, _, request)) = window.advance() else { return };
-        if request.caller.as_ref().is_some_and(|it| it.has_left()) {
+        if request.caller.as_ref().is_some_and(|it| !it.still_waits()) {
             if is_first || request.is_fenced_off(self.under) {
                 (request.commit, request.is_empty) = (Commit::new().into(), true);
                 request.foreign = false;

@@ -1,29 +1,76 @@
 //! Commits with idempotency keys. [`shardroot_groups::once`] has the rules.
 
-use shardroot_groups::once::Attempt;
-use tokio::sync::oneshot;
+use std::sync::Arc;
 
-use crate::{Bytes, Client, Commit, Outcome};
+use shardroot_groups::once::{Attempt, TRY_LASTS};
+use shardroot_wire::pb;
+use tokio::sync::oneshot;
+use tonic::Code;
+
+use super::{GroupReader, rpc};
+use crate::commits::{Caller, Unsaved};
+use crate::route::Node;
+use crate::{Bytes, Cause, Client, Commit, CommitError, Error, Outcome, Result, Seq};
 
 impl Client {
     /// Saves a group's `commit`, unless any client has saved it under this `key` in the last ten
     /// minutes. Then it gives that one's `seq` and appended keys. It also says which partition answered.
     ///
-    /// A conflict stands for as long, and another commit under the key is invalid. Only a legal hold
-    /// refuses it, and that stands too. After *unknown*, call it again.
-    pub async fn commit_keyed(&self, commit: Commit, key: Bytes) -> (Outcome, Option<u32>) {
-        let mut attempt = match Attempt::new(commit, key) {
-            Ok(attempt) => attempt,
-            Err(error) => return (Err(error), None),
-        };
-        loop {
-            let (done, ended) = oneshot::channel();
-            self.submit_located(attempt.next(), |outcome, at| drop(done.send((outcome, at))));
-            let (outcome, partition) =
-                ended.await.unwrap_or_else(|_| (crate::client::lost(), None));
-            if let Some(outcome) = attempt.hear(outcome) {
-                return (outcome, partition);
+    /// A conflict stands for as long, and another commit under the key is invalid, as is `skip_unchanged`.
+    /// Nothing is sent later than 30 seconds after this call. After *unknown*, call it again.
+    pub fn commit_keyed(
+        &self,
+        commit: Commit,
+        key: Bytes,
+    ) -> impl Future<Output = (Outcome, Option<u32>)> + Send + use<> {
+        let (client, caller) = (self.clone(), Caller::leaving_after(TRY_LASTS));
+        async move {
+            let mut attempt = match Attempt::new(commit, key) {
+                Ok(attempt) => attempt,
+                Err(error) => return (Err(error), None),
+            };
+            loop {
+                let (outcome, partition) = client.send_try(attempt.next(), &caller).await;
+                if let Some(outcome) = attempt.hear(outcome) {
+                    return (outcome, partition);
+                }
             }
         }
+    }
+
+    /// The outcome is *invalid* only if any other client would be told so too.
+    async fn send_try(&self, commit: Commit, caller: &Arc<Caller>) -> (Outcome, Option<u32>) {
+        let (done, ended) = oneshot::channel();
+        self.send(commit, Some(caller.clone()), |outcome, at| drop(done.send((outcome, at))));
+        let Ok((outcome, partition)) = ended.await else { return (crate::client::lost(), None) };
+        let unknown = |why| Err(CommitError::Unknown(Cause::Unreachable, why));
+        let outcome = match outcome {
+            Err(Unsaved { stopped_by: Some(Error::Denied(why)), .. }) => unknown(why),
+            // With no partition, its names are wrong or the cluster has no groups.
+            Err(Unsaved { stopped_by: Some(Error::Invalid(why)), .. }) if partition.is_some() => {
+                unknown(why)
+            }
+            Err(Unsaved { error, stopped_by: Some(_), .. }) => Err(error),
+            // The answer is to what was sent in its place.
+            _ if caller.has_left() => unknown(format!("it found no leader within {TRY_LASTS:?}")),
+            outcome => outcome.map_err(|it| it.error),
+        };
+        (outcome, partition)
+    }
+}
+
+impl GroupReader {
+    /// For a restore of the group to `seq`: ends the idempotency keys of its later commits, so that their
+    /// repeats apply again. It says whether it could, which a leader of release 0.6.0 cannot.
+    pub async fn take_back_keys(&self, seq: Seq) -> Result<bool> {
+        let call = |node: Node, header, group| async move {
+            let request =
+                pb::TakeBackRequest { header: Some(header), group: Some(group), after_seq: seq };
+            match rpc(&node).take_back(request).await {
+                Err(status) if status.code() == Code::Unimplemented => Ok(false),
+                done => Ok(done.map(|_| true)?),
+            }
+        };
+        Ok(self.call(false, call).await?.0)
     }
 }

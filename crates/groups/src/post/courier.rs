@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use shardroot_types::{
-    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Op, Page, Read, Scan, Seq,
+    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Op, Page, Read, Scan, Seq, once,
 };
 
 use super::book::Book;
@@ -160,10 +160,11 @@ impl<F: Fleet> Round<'_, F> {
         let (outbox, copy) = (self.outbox, self.to.1.copy);
         // A first attempt outlives its repeat only through a revival.
         let may_have_double = letter.may_repeat || letter.revived != self.from.1.revived;
+        let stamp = letter.keyed.map(|it| it.0).or(letter.stamp.filter(|_| may_have_double));
         [
             Some(outbox.mark(copy, letter.course)),
             letter.is_named.then(|| outbox.named_mark(copy, letter.revived)).flatten(),
-            letter.stamp.filter(|_| may_have_double).map(|it| outbox.stub(copy, it)),
+            stamp.map(|it| outbox.stub(copy, it)),
         ]
     }
 
@@ -175,9 +176,13 @@ impl<F: Fleet> Round<'_, F> {
             return None;
         }
         let has_come = known(&named) >= Some(id);
-        // Within a course the sender's receipts decide what is a retry.
-        let is_retry = known(&stub).is_some_and(|it| it != letter.course);
-        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, letter.course)];
+        let is_retry = known(&stub).is_some_and(|earlier| match letter.keyed {
+            Some((_, time)) => time.saturating_sub(earlier) < once::LIFE.as_micros() as u64,
+            // Within a course the sender's receipts decide what is a retry.
+            None => earlier != letter.course,
+        });
+        let left = letter.keyed.map_or(letter.course, |it| it.1);
+        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, left)];
         Some(Delivery {
             group: Group { lanes: letter.lanes.clone(), ..Group::new(self.outbox.to.clone()) },
             ops: if has_come || is_retry { Vec::new() } else { letter.ops.clone() },
@@ -254,7 +259,7 @@ impl<F: Fleet> Round<'_, F> {
         notes: &[(Bytes, Seq)],
     ) -> Result<Commit> {
         let (seat, to) = (&self.to.1, (group, Position::of(&group.name)));
-        Translator::default().commit(to, Some(seat), &mut commit).map_err(Fault::Refused)?;
+        Translator::default().commit(to, Some(seat), &mut commit).map_err(Fault::Changed)?;
         let shard = seat.copy.first_shard;
         for (key, value) in notes {
             let as_read =

@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -27,6 +27,9 @@ use crate::service::Single;
 /// A caller that is silent for one such period is pinged.
 const PING_PERIOD: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection is looked at in each of those, so after longer the node has stood still. It then drops
+/// what waits unread, as it would a silent caller: a keyed commit there may have outlived its record.
+const LONGEST_NAP: Duration = Duration::from_secs(35);
 
 /// Runs `connection` to its end. Once `stop` completes, it takes no new calls.
 pub(super) async fn serve<F, B>(
@@ -42,7 +45,12 @@ where
     let pings = connection.ping_pong().expect("it is asked once");
     let (mut stop, mut silence) = (pin!(stop.fuse()), pin!(silence(pings, heard)));
     let (mut pumps, mut calls) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let mut polled = Instant::now();
     poll_fn(|context| {
+        let last = std::mem::replace(&mut polled, Instant::now());
+        if polled - last > LONGEST_NAP {
+            return Poll::Ready(Err("this node has stood still".into()));
+        }
         if stop.poll_unpin(context).is_ready() {
             connection.graceful_shutdown();
         }

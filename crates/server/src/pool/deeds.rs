@@ -233,7 +233,8 @@ impl Placer<'_> {
                 });
                 let placed = TRANSLATOR.with_borrow_mut(|it| {
                     if !commit.letters.is_empty() {
-                        it.author = Author::of(store, is_in_doubt, commit.id.as_ref());
+                        let may_be_undone = is_in_doubt || self.1.standing().is_lone();
+                        it.author = Author::of(store, may_be_undone, commit.id.as_ref());
                     }
                     it.level = self.2.as_ref().map(|upgrade| upgrade.level);
                     it.commit((&group, position), seat, commit)

@@ -16,6 +16,7 @@
 //! | `posted` | Tells those tasks of new letters and rules |
 //! | `recall` | Has senders deliver again what a lone node may have lost |
 //! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |
+//! | `take_back` | Ends the idempotency keys that the restore of a group takes back |
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
@@ -39,6 +40,7 @@ mod rpc;
 mod scour;
 mod shares;
 mod steering;
+mod take_back;
 mod timers;
 
 use std::sync::OnceLock;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardroot_groups::Outbox;
-use shardroot_store::{Bytes, Commit, Op};
+use shardroot_store::{Bytes, Commit, Group, Op, limits};
 
 use super::expiry::News;
 use super::post::Due;
@@ -24,10 +24,11 @@ impl Posted {
         }
     }
 
-    /// Call it before `commit` is placed.
+    /// Call it before `commit` is placed. No key can have an invalid name, so no task could end on one.
     pub fn note(&self, commit: &Commit) {
-        let Some(group) = &commit.group else { return };
-        for letter in &commit.letters {
+        let is_valid = |group: &Group| (1..=limits::GROUP_BYTES).contains(&group.name.len());
+        let Some(group) = commit.group.as_deref().filter(|it| is_valid(it)) else { return };
+        for letter in commit.letters.iter().filter(|it| is_valid(&it.to)) {
             self.outboxes.1.lock().push(Outbox::new(&group.name, &letter.to.name));
         }
         if commit.ops.iter().any(|op| matches!(op, Op::SetRetention { .. } | Op::Backdate { .. })) {
@@ -43,4 +44,14 @@ impl Drop for Posted {
             self.ruled.0.changed.lock().insert(name);
         }
     }
+}
+
+#[test]
+fn a_name_that_no_key_can_have_is_not_noted() {
+    let posted = Posted { outboxes: <_>::default(), ruled: <_>::default() };
+    for (from, to) in [(1, 5000), (5000, 1), (1, 64)] {
+        let [from, to] = [from, to].map(|length| Group::new(vec![b'x'; length]));
+        posted.note(&Commit::new().send(to, Vec::new()).in_group(from));
+    }
+    assert_eq!(posted.outboxes.1.lock().len(), 1);
 }

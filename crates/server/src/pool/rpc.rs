@@ -95,6 +95,10 @@ impl Groups for Rpc {
         self.0.release(request.into_inner()).await.map(Response::new)
     }
 
+    async fn take_back(&self, request: Request<pb::TakeBackRequest>) -> Result<Response<pb::Done>> {
+        self.0.take_back(request.into_inner()).await.map(|()| Response::new(pb::Done {}))
+    }
+
     async fn change_hold(
         &self,
         request: Request<pb::ChangeHoldRequest>,

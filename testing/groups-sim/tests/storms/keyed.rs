@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use shardroot_groups::once::Attempt;
+use shardroot_groups::once::{Attempt, TakeBack};
 use shardroot_groups::timers::{Agenda, Timekeeper};
 use shardroot_groups::{Position, Seat, Translator};
 use shardroot_store::{Bytes, Cause, Commit, CommitError, Expect, Group, Outcome, Scan, Store};
 
 use crate::races::founded;
+use crate::rounds::chain_of_appends;
 use crate::storm::Storm;
 
 struct Tenant {
@@ -47,9 +48,14 @@ impl Choices {
 
 impl Tenant {
     fn new(storm: &Storm) -> Self {
-        let (group, surveys) = (Group::new("acme"), storm.surveys());
+        Self::named(storm, "acme")
+    }
+
+    fn named(storm: &Storm, name: &'static str) -> Self {
+        let (group, surveys) = (Group::new(name), storm.surveys());
         let owner = surveys.iter().enumerate().find_map(|(index, survey)| {
-            let deed = survey.deeds().find(|it| it.value.positions.contains(Position::of(b"acme")));
+            let deed =
+                survey.deeds().find(|it| it.value.positions.contains(Position::of(&group.name)));
             Some((index, survey.seat(deed?)))
         });
         let (index, seat) = owner.unwrap();
@@ -71,6 +77,18 @@ impl Tenant {
     fn keyed(&self, commit: &Commit, key: &str) -> Outcome {
         let mut attempt = self.attempt(commit, key);
         std::iter::repeat(()).find_map(|()| attempt.hear(self.send(attempt.next()))).unwrap()
+    }
+
+    /// Lets time pass, and runs the timers.
+    fn wait(&self, storm: &Storm, minutes: u64) {
+        let mut keeper = Timekeeper::new(std::sync::Arc::<Agenda>::default());
+        storm.world.run_for(Duration::from_mins(minutes));
+        for _ in 0..10 {
+            let survey = storm.partitions[self.index].survey();
+            let due = keeper.tend(&self.store, &survey, true).into_iter().map(Result::unwrap);
+            let saved = due.inspect(|it| assert!(self.store.commit(it.commit.clone()).is_ok()));
+            keeper.settle(&survey, Vec::from_iter(saved.map(|it| (it, true))));
+        }
     }
 
     fn versions(&self, prefix: &str) -> Vec<u64> {
@@ -157,16 +175,7 @@ fn a_conflict_with_no_record_would_be_a_wrong_verdict() {
 fn a_record_lasts_ten_minutes_through_an_erasure_and_then_leaves_nothing() {
     let storm = founded();
     let (tenant, commit) = (Tenant::new(&storm), Commit::new().add(0, "n", 1));
-    let mut keeper = Timekeeper::new(std::sync::Arc::<Agenda>::default());
-    let mut wait = |minutes| {
-        storm.world.run_for(Duration::from_mins(minutes));
-        for _ in 0..10 {
-            let survey = storm.partitions[tenant.index].survey();
-            let due = keeper.tend(&tenant.store, &survey, true).into_iter().map(Result::unwrap);
-            let saved = due.inspect(|it| assert!(tenant.store.commit(it.commit.clone()).is_ok()));
-            keeper.settle(&survey, Vec::from_iter(saved.map(|it| (it, true))));
-        }
-    };
+    let wait = |minutes| tenant.wait(&storm, minutes);
     let stored = || tenant.store.scan(Scan::all(tenant.seat.copy.first_shard)).unwrap().entries;
     let (before, first) = (stored(), tenant.keyed(&commit, "k").unwrap());
     tenant.send(Commit::erasing(tenant.group.clone())).unwrap();
@@ -178,4 +187,70 @@ fn a_record_lasts_ten_minutes_through_an_erasure_and_then_leaves_nothing() {
     wait(2);
     assert_eq!(stored(), before);
     assert!(tenant.keyed(&commit, "k").unwrap().seq > first.seq);
+}
+
+/// Bug 1702. A node checks it too, for the gateways of earlier releases.
+#[test]
+fn a_keyed_commit_cannot_skip_what_is_unchanged() {
+    let storm = founded();
+    let tenant = Tenant::new(&storm);
+    let commit = Commit { skip_unchanged: true, ..Commit::new().delete(0, "k") };
+    assert!(Attempt::new(commit.clone().in_group(tenant.group.clone()), "k".into()).is_err());
+    let (group, mut sent) =
+        ((&tenant.group, Position::of(b"acme")), commit.when(0, "k", Expect::Once(Bytes::new())));
+    assert!(Translator::default().commit(group, Some(&tenant.seat), &mut sent).is_err());
+}
+
+#[test]
+fn a_commit_that_its_groups_keys_made_invalid_shuts_out_an_earlier_try() {
+    let storm = founded();
+    let (tenant, commit) = (Tenant::new(&storm), chain_of_appends(4));
+    tenant.send(Commit::new().put(0, format!("0/{:020}", 1u64 << 40), "")).unwrap();
+    assert!(matches!(tenant.keyed(&commit, "k"), Err(CommitError::Invalid(_))));
+    let late = tenant.keyed(&commit, "k").unwrap_err();
+    assert!(matches!(&late, CommitError::Invalid(why) if why.contains("earlier try")), "{late}");
+}
+
+/// Bug 1725.
+#[test]
+fn a_repeats_letter_applies_once_after_a_restore_and_again_once_its_key_has_gone() {
+    let mut storm = founded();
+    let at = storm.keep_apart();
+    let commit = Commit::new().send(Group::new("b"), Commit::new().add(0, "n", 1).ops);
+    let send = |storm: &mut Storm| {
+        Tenant::named(storm, "a").keyed(&commit, "k").unwrap();
+        storm.run_round();
+        storm.received()
+    };
+    storm.partitions[at].back_up();
+    assert_eq!(send(&mut storm), ["1"]);
+    storm.partitions[at].restore();
+    storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+    assert_eq!(send(&mut storm), ["1"]);
+
+    storm.partitions[at].crash();
+    Tenant::named(&storm, "a").wait(&storm, 12);
+    assert_eq!(send(&mut storm), ["2"]);
+}
+
+/// Bug 1726.
+#[test]
+fn a_restore_of_its_group_ends_only_the_keys_of_later_saved_commits() {
+    let storm = founded();
+    let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
+    let guarded = commit.clone().when(0, "door", Expect::Present);
+    let [kept, undone] = ["kept", "undone"].map(|key| tenant.keyed(&commit, key).unwrap().seq);
+    tenant.keyed(&guarded, "failed").unwrap_err();
+    tenant.wait(&storm, 9);
+    let mut walk = TakeBack::new(tenant.seat.copy, Position::of(b"acme"), kept);
+    while let Some(step) = walk.next(|it| tenant.store.scan(it)).unwrap() {
+        tenant.store.commit(step).unwrap();
+    }
+    tenant.send(Commit::new().put(0, "door", "")).unwrap();
+    assert_eq!(tenant.keyed(&commit, "kept").unwrap().seq, kept);
+    assert!(matches!(tenant.keyed(&guarded, "failed"), Err(CommitError::Conflict(_))));
+    let replayed = tenant.keyed(&commit, "undone").unwrap().seq;
+    assert!(replayed > undone);
+    tenant.wait(&storm, 9);
+    assert_eq!(tenant.keyed(&commit, "undone").unwrap().seq, replayed, "it has a whole new life");
 }

@@ -11,6 +11,8 @@ use shardroot_groups::{
 use shardroot_store::observer::Observer;
 use shardroot_store::{Bytes, Commit, Group, Identity, Scan, Seq, Store};
 
+use shardroot_types::{Blank, Fill, Op};
+
 use crate::races::founded;
 use crate::storm::Storm;
 use crate::tenant::Tenant;
@@ -26,7 +28,7 @@ impl Storm {
     }
 
     /// Gives "b" another partition than that of "a", which it returns.
-    fn keep_apart(&mut self) -> usize {
+    pub fn keep_apart(&mut self) -> usize {
         let at = self.home_of(b"a").1.partition as usize;
         if self.home_of(b"b").1.partition as usize == at {
             self.finish(async move |pool| {
@@ -38,8 +40,15 @@ impl Storm {
         at
     }
 
+    /// The values of the group "b".
+    pub fn received(&self) -> Vec<Bytes> {
+        let (receiver, _, Seat { copy, .. }) = self.home_of(b"b");
+        let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
+        copy.all_shards().flat_map(keys).map(|it| it.value).collect()
+    }
+
     /// Of the letters from "a" to "b".
-    fn run_round(&mut self) {
+    pub fn run_round(&mut self) {
         let (_, site, seat) = self.home_of(b"a");
         self.finish(async move |pool| {
             let (courier, outbox) = (Courier::new(pool), Outbox::new(b"a", b"b"));
@@ -284,4 +293,36 @@ fn letters_that_go_together_keep_their_order_around_one_that_cannot_apply() {
     let [messages @ .., _text, aside] = &values[..] else { panic!("{values:?}") };
     assert_eq!(messages, Vec::from_iter((0..60).filter(|it| *it != 12).map(|it| it.to_string())));
     assert!(aside.starts_with(b"from \"a\""), "{aside:?}");
+}
+
+/// An append to `0/`, and so many more that each go after a key with the last one's number.
+pub fn chain_of_appends(links: u32) -> Commit {
+    let link = |chain: Commit, n: u32| {
+        let (key, blanks) =
+            (format!("{n}/").into(), [Blank::of_key(2, Fill::Number(2 * n - 2))].into());
+        chain.op(Op::PutWith { shard: 0, key, value: Bytes::new(), blanks }).append(
+            0,
+            format!("{n}/"),
+            "",
+        )
+    };
+    (1..=links).fold(Commit::new().append(0, "0/", ""), link)
+}
+
+/// Bug 1763. With the imported key, the longer chain is invalid.
+#[test]
+fn a_letter_that_is_invalid_at_its_receiver_is_set_aside() {
+    for (links, is_applied) in [(3, true), (4, false)] {
+        let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+        let [(sender, _, seat), (receiver, _, theirs)] = [b"a", b"b"].map(|it| storm.home_of(it));
+        let imported = Commit::new().put(0, format!("0/{:020}", 1_700_000_000_000u64), "");
+        Tenant::new("b".into()).send(&receiver, &theirs, imported).unwrap();
+        for letter in [chain_of_appends(links), Commit::new().put(0, "z", "later")] {
+            tenant.send(&sender, &seat, Commit::new().send(Group::new("b"), letter.ops)).unwrap();
+        }
+        storm.run_round();
+        let values = storm.received();
+        assert_eq!(values.last().unwrap(), "later");
+        assert_eq!(values.len(), if is_applied { 3 + 2 * links as usize } else { 3 });
+    }
 }

@@ -105,3 +105,18 @@ async fn a_large_retry_waits_also_for_an_attempt_that_is_behind_another() {
     window.take(0).and(window.take(1)).unwrap();
     assert_eq!(send_all(&mut window), 1);
 }
+
+/// Bug 1727. No timer has fired, as just after a pause.
+#[tokio::test]
+async fn a_keyed_try_that_is_too_old_is_not_sent() {
+    let operations_sent = |limit| {
+        let (mut commits, mut window) = (Commits::new(), Window::new());
+        let mut slot = slot(Commit::new().put(0, "k", "v"));
+        slot.request.caller = Some(Caller::leaving_after(limit));
+        window.push(slot);
+        let mut batch = EncodedBatch { head: Default::default(), commits: Vec::new() };
+        commits.add(&mut window, &mut batch);
+        batch.commits[0].decode().ops.len()
+    };
+    assert_eq!([Duration::MAX, Duration::ZERO].map(operations_sent), [1, 0]);
+}

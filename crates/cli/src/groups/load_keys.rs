@@ -1,0 +1,27 @@
+//! What a load does to its group's idempotency keys.
+
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use futures_util::TryStreamExt;
+use shardroot_client::{Error, GroupReader};
+use shardroot_store::Seq;
+
+/// The group of `reader` is about to get its own dump of `seq`. If it is empty, that restores it, and
+/// no key may go on saying that a later commit is saved.
+pub async fn take_back(reader: &GroupReader, seq: Seq) -> Result<()> {
+    if pin!(reader.lanes(b"")).try_next().await?.is_some() {
+        return Ok(());
+    }
+    let why = match reader.take_back_keys(seq).await {
+        Ok(true) => return Ok(()),
+        Ok(false) => "its leader runs release 0.6.0".into(),
+        Err(Error::Denied(why)) => why,
+        Err(error) => return Err(error).context("nothing was loaded"),
+    };
+    tracing::warn!(
+        "if the group had commits after this dump, their idempotency keys stand for up to eleven \
+         minutes, and a repeat applies nothing: {why}"
+    );
+    Ok(())
+}
