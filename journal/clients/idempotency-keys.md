@@ -32,6 +32,28 @@ A condition on a version that has passed can never hold again, and would need no
 
 `refused` would need the same record, which would spend the key on a passing overload, and could seldom be written then. So a keyed commit is never refused.
 
+## The age of a try
+
+A record lasts a minute longer than the promise, and a try that is older than that may find none (bug 1727).
+
+| Option | Why not, or why |
+|---|---|
+| A longer life | Any pause can be longer still |
+| A deadline by the wall clock | Clocks that differ would stop every keyed commit, or none |
+| A deadline on the partition's clock | Exact from the gateway on. But it needs a new field, a reading for each partition, and still cannot see how long a request sat unread |
+| The kernel's time of a socket's last byte | A large request's rest arrives only after the pause, and looks new |
+| **Each process bounds its own sockets** | No change of protocol, and only a process's own clocks. Chosen |
+
+| A try waits | What ends it |
+|---|---|
+| In a gateway's socket or backlog | A gap of 10 s in the gateway's pulse. The check is on the request's own path, so it does not matter which task wakes first |
+| In its client, for a leader | 30 s, checked as each attempt is put in a message |
+| In a message that a paused gateway has yet to write | The node closes a silent caller's connection, after 40 to 50 s |
+| In a paused node's socket | The node closes a connection that it has not looked at for 35 s |
+
+Any one of these is under the minute, and the longest pauses are caught by all. Two delays that each stay just under their bounds can sum to more, which matters only to a try that was sent in the last minute of the ten.
+Nothing bounds the time before a try reaches a gateway's machine, since it carries no time.
+
 ## Letters
 
 A repeat after a restore must not deliver its letter again (bug 1725). But a key may be used again after eleven minutes, and that commit's letter must come.

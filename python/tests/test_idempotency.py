@@ -2,12 +2,13 @@
 
 import json
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
-from conftest import SHARDROOT, Cluster, Processes, run
+from conftest import SHARDROOT, Cluster, Processes, eventually, run
 from gateways import JSON, Gateway
 
 POST = [{"op": "append", "lane": "c", "prefix": "m/", "value": "hi"}]
@@ -104,6 +105,25 @@ def test_a_conflict_shuts_out_an_attempt_that_is_still_on_its_way(pool, group, a
     add = [*POST, {"op": "add", **DOOR, "by": 1}]
     assert verdict(apply(add, "add")) == verdict(apply(add, "add")) == told
     assert keys(pool, group) == ["door"]
+
+
+def test_a_gateway_that_has_stood_still_sends_on_no_try_that_has_waited(pool, group, apply):
+    paused, body = pool.gateways[1], json.dumps({"group": group, "ops": POST})
+    accepted = paused.open("GET", "/livez", None, {})
+    accepted.getresponse().read()
+    paused.process.send_signal(signal.SIGSTOP)
+    try:
+        accepted.request("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "a"})
+        waiting = paused.open("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "b"})
+        time.sleep(11)
+    finally:
+        paused.process.send_signal(signal.SIGCONT)
+    for early in accepted, waiting:
+        with closing(early):
+            response = early.getresponse()
+            assert (json.load(response)["error"], response.will_close) == ("unknown", True)
+    assert keys(pool, group) == []
+    eventually(lambda: apply(POST, "a", at=1)[0] == 200)
 
 
 def test_a_commit_that_changes_nothing_stores_no_key(apply):

@@ -10,15 +10,18 @@ use shardroot_wire::Right;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use super::connection::Entrance;
 use super::query::Query;
 use super::reply::{self, JSON, Reply, Trouble};
 use super::room::Held;
 use super::{Gateway, browsers, upload};
-use crate::json::{Asked, Line, ResultLine, size_of_reads, without_mark};
+use crate::json::{Asked, Failure, Line, ResultLine, size_of_reads, without_mark};
 use crate::output::InPartition;
 use crate::writer::Writer;
 
 pub const KEY: &str = "idempotency-key";
+const NAPPED: &str = "closed: this gateway has stood still, and cannot tell how long the commit has \
+                      waited: send it again on a new connection";
 /// More than this is parsed or printed on another thread, so that other callers do not wait.
 const QUICK_BYTES: usize = 64 << 10;
 
@@ -27,7 +30,7 @@ impl Gateway {
         &self,
         request: Request<Incoming>,
         permit: &Permit,
-        seated: Result<(), Trouble>,
+        (entrance, seated): (Entrance, Result<(), Trouble>),
     ) -> Result<Reply, Trouble> {
         let (key, partition) = read_head(&request)?;
         // The head holds on to the connection's buffer, which the next request could use while it is warm.
@@ -49,8 +52,8 @@ impl Gateway {
                 held.grow(2 * commit.bytes().saturating_sub(length))
                     .map_err(Trouble::from)
                     .map_err(weigh)?;
-                Ok(save(&self.client_of(partition).await.map_err(weigh)?, (commit, key), held)
-                    .await)
+                let client = self.client_of(partition).await.map_err(weigh)?;
+                save(&client, (commit, key), held, || self.has_napped_on(entrance)).await
             }
             Asked::Read(read) => {
                 self.read((vec![read], true), (group, partition), permit, held).await
@@ -121,13 +124,22 @@ fn parse(text: &[u8]) -> Result<(Asked, Option<Group>), String> {
 }
 
 /// The commit goes on if its caller leaves, so its room is `held` until it has ended.
-async fn save(client: &Client, (commit, key): (Commit, Option<Bytes>), held: Held) -> Reply {
+async fn save(
+    client: &Client,
+    (commit, key): (Commit, Option<Bytes>),
+    held: Held,
+    has_napped: impl FnOnce() -> bool,
+) -> Result<Reply, Trouble> {
     let (appends, (done, ended)) = (commit.appends(), oneshot::channel());
     let done = |outcome, partition| drop(done.send((outcome, partition, held)));
     if let Some(key) = key {
-        let client = client.clone();
+        // In this order: the client counts its age from here.
+        let saving = client.commit_keyed(commit, key);
+        if has_napped() {
+            return Err(Failure::new("unknown", NAPPED).into());
+        }
         tokio::spawn(async move {
-            let (outcome, partition) = client.commit_keyed(commit, key).await;
+            let (outcome, partition) = saving.await;
             done(outcome, partition);
         });
     } else {
@@ -139,7 +151,11 @@ async fn save(client: &Client, (commit, key): (Commit, Option<Bytes>), held: Hel
         ResultLine::Failed(failure) => reply::status_of(failure),
         _ => StatusCode::OK,
     };
-    reply::whole(status, JSON, held.cover(reply::line(&InPartition { result: &result, partition })))
+    Ok(reply::whole(
+        status,
+        JSON,
+        held.cover(reply::line(&InPartition { result: &result, partition })),
+    ))
 }
 
 /// Does `work` on so many `bytes`.

@@ -24,9 +24,9 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf, Ready};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::Gateway;
 use super::metrics::Counted;
 use super::reply::{self, JSON, Trouble};
+use super::{Gateway, naps};
 use crate::json::Failure;
 
 /// The most that a connection holds: a request's head, and TLS's buffers.
@@ -53,7 +53,8 @@ const STOPPED: &str = "closed: this gateway has stopped: send it again at anothe
 /// How a connection came.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Entrance {
-    Main,
+    /// With the gateway's naps before it can have come.
+    Main(naps::Count),
     /// Beyond the limit. It gets one answer.
     Spare,
     /// At the port for probes, which has no TLS and no keys. It gets one answer.
@@ -140,7 +141,9 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(
     let cut_in = {
         let mut http = http1::Builder::new();
         // Without vectored writes it would copy an answer, and the copy would not be counted.
-        http.writev(true).max_buf_size(HEAD_BYTES).keep_alive(entrance == Entrance::Main);
+        http.writev(true)
+            .max_buf_size(HEAD_BYTES)
+            .keep_alive(matches!(entrance, Entrance::Main(_)));
         // A caller that has shut its sending side may still wait for its answer.
         http.half_close(true).header_read_timeout(None);
         let paced = TokioIo::new(Paced(&stream, pace.clone()));

@@ -7,6 +7,7 @@ mod apply;
 mod browsers;
 mod connection;
 mod metrics;
+mod naps;
 mod query;
 mod reply;
 mod room;
@@ -19,18 +20,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::body::Incoming;
-use hyper::header::{ALLOW, HeaderValue};
+use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use parking_lot::Mutex;
 use shardroot_client::{Client, Tls};
 use shardroot_server::{Permit, Port};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::connection::Entrance;
 use self::metrics::Metrics;
+use self::naps::{Count, Naps};
 use self::reply::{JSON, Reply, TEXT, Trouble};
 use self::room::Room;
 
@@ -68,6 +70,7 @@ pub struct Gateway {
     /// Those that a map has listed. The client keeps state for each one that it is asked about.
     partitions: Mutex<HashSet<u32>>,
     metrics: Metrics,
+    naps: Naps,
     stopping: CancellationToken,
     /// It has then waited long enough for the requests that it had taken.
     drained: CancellationToken,
@@ -87,6 +90,7 @@ impl Gateway {
             passing,
             partitions,
             metrics,
+            naps: Naps::new(),
             stopping,
             drained,
         })
@@ -98,12 +102,18 @@ impl Gateway {
         let [seats, spares, monitors] = [self.seats, SPARE_CONNECTIONS, SPARE_CONNECTIONS]
             .map(|count| Arc::new(Semaphore::new(count)));
         let take = |all: &Arc<Semaphore>| all.clone().try_acquire_owned().ok();
+        let (mut pulse, mut naps) = (interval(naps::PULSE), Count::default());
+        pulse.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            // Those that wait at the port after a nap may have come at its start.
+            naps =
+                Some(self.naps.count()).filter(|it| *it == naps || port.is_idle()).unwrap_or(naps);
             let (accepted, place) = tokio::select! {
+                _ = pulse.tick() => continue,
                 accepted = port.next() => {
                     let seat = take(&seats).zip(self.lasting.take(connection::BYTES).ok());
                     let spare = || take(&spares).map(|it| (Entrance::Spare, it, None));
-                    (accepted, seat.map(|it| (Entrance::Main, it.0, Some(it.1))).or_else(spare))
+                    (accepted, seat.map(|it| (Entrance::Main(naps), it.0, Some(it.1))).or_else(spare))
                 }
                 Some(accepted) = async { Some(monitor.as_ref()?.next().await) } => {
                     (accepted, take(&monitors).map(|it| (Entrance::Monitor, it, None)))
@@ -152,11 +162,14 @@ impl Gateway {
             reply.headers_mut().insert(ALLOW, HeaderValue::from_static(method));
             return reply;
         }
-        let reply = match self.answer(call, request, permit, entrance).await {
+        let mut reply = match self.answer(call, request, permit, entrance).await {
             Ok(reply) => reply,
             Err(trouble) if is_keyed => trouble.of_a_possible_retry().into(),
             Err(trouble) => trouble.into(),
         };
+        if is_keyed && self.has_napped_on(entrance) {
+            reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
         self.metrics.note(call, reply.status(), began);
         reply
     }
@@ -180,7 +193,7 @@ impl Gateway {
             _ => Ok(()),
         };
         Ok(match call {
-            Call::Apply => self.apply(request, permit, seated()).await?,
+            Call::Apply => self.apply(request, permit, (entrance, seated())).await?,
             Call::Watch => {
                 seated()?;
                 let query = request.uri().query().unwrap_or_default();
@@ -194,6 +207,11 @@ impl Gateway {
                 Err(why) => reply::whole(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
             },
         })
+    }
+
+    /// Whether what a connection has brought so far may have waited through a nap.
+    fn has_napped_on(&self, entrance: Entrance) -> bool {
+        entrance != Entrance::Main(self.naps.count())
     }
 
     /// Whether connections are short of memory or of descriptors.
