@@ -25,6 +25,14 @@ pub enum Place {
     Elsewhere,
 }
 
+/// Whether two names differ at most in letter case and spaces. Such a slip must not pass for two zones.
+pub fn are_one_zone(one: &str, other: &str) -> bool {
+    fn letters(name: &str) -> impl Iterator<Item = char> {
+        name.chars().filter(|it| !it.is_whitespace()).flat_map(char::to_lowercase)
+    }
+    letters(one).eq(letters(other))
+}
+
 /// The number of the order in `map`, or 0 if it has none.
 pub fn serial(map: &ClusterMap) -> u64 {
     map.regions.as_ref().map_or(0, |regions| regions.serial)

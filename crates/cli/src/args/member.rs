@@ -27,7 +27,7 @@ pub struct MemberArgs {
     /// same [default: leaders are spread over the zones]
     #[arg(long, value_name = "ZONE", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     lead_in: Option<String>,
-    /// The zone that this node is in, by which `cluster grow` places it
+    /// The zone that this node is in. `cluster grow` places it by that, and no command gives it another
     #[arg(long, value_name = "ZONE", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     zone: Option<String>,
 }

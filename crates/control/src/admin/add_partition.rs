@@ -9,7 +9,7 @@ use super::judges::Judges;
 use super::off::Off;
 use super::seeding::{self, Overrides};
 use super::topology::Machine;
-use super::{census, letters, pool, regions, succession};
+use super::{census, letters, pool, regions, succession, zones};
 use crate::map;
 
 pub struct Addition {
@@ -31,6 +31,7 @@ pub async fn add(
     standbys: Vec<Machine>,
 ) -> Result<Placement> {
     let add = async |judges: &Judges| add_before(judges, fleet, map.clone(), args).await;
+    zones::check_joining(&map, &[&args.nodes[..], &standbys].concat())?;
     if args.groups {
         pool::check_catalogue(&map)?;
     }

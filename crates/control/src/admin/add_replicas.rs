@@ -7,10 +7,10 @@ use shardroot_wire::pb::{
     AbandonGrowthRequest, ClusterId, ClusterMap, GrowRequest, Host, Placement,
 };
 
-use super::create;
 use super::desk::Counts;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::topology::{Machine, check_partition};
+use super::{create, zones};
 use crate::map;
 
 pub struct Growth {
@@ -133,6 +133,8 @@ async fn begin(
     args: &Growth,
 ) -> Result<()> {
     let machines = [&[Machine::from(lone)], &args.nodes[..]].concat();
+    let machines =
+        zones::as_told(&machines, fleet.describe(&lone.addr, ASKING).await.ok().as_slice());
     check_partition(&machines, 3).map_err(|why| anyhow!(why))?;
     let new = create::recruit(fleet, map, &args.nodes).await?;
     let request = &GrowRequest { cluster: map.cluster.clone(), lone: Some(lone.clone()), new };

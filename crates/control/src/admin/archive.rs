@@ -52,7 +52,7 @@ impl Archive {
         let Some((mut map, first)) = copies.next() else { return Ok(None) };
         let (own, foreign): (Vec<_>, Vec<_>) =
             copies.partition(|(it, _)| it.cluster == map.cluster);
-        map::merge(&mut map, own.into_iter().flat_map(|(copy, _)| copy.placements));
+        own.into_iter().for_each(|(copy, _)| map::learn(&mut map, copy));
         for &number in &numbers {
             if map::placement(&map, number).is_none() {
                 let unnamed = unnamed_partition(from, number, &map);

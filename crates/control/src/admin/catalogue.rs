@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_wire::pb::{ClusterMap, Description, Placement};
 
-use super::census;
 use super::create::{self, Recreation, Shards};
 use super::fleet::{self, ASKING, Fleet, Patience, Report};
 use super::judges::Judges;
-use super::topology::{Machine, Topology};
+use super::topology::{Machine, Topology, check_partition};
+use super::{census, zones};
 use crate::generations;
 use crate::map::{self, CATALOGUE};
 
@@ -35,6 +35,8 @@ async fn meet(
     if let Some(node) = nodes.iter().find(|node| node.seed.is_some_and(|seed| seed.seq > 0)) {
         bail!("{} holds a store: start the catalogue's nodes on empty directories", node.addr);
     }
+    check_partition(&zones::as_told(machines, &nodes), machines.len())
+        .map_err(|why| anyhow!("in the catalogue, {why}"))?;
     Ok(nodes)
 }
 
@@ -49,6 +51,8 @@ pub async fn add(
 ) -> Result<()> {
     let nodes =
         meet(fleet, &map.cluster.clone().unwrap_or_default().name, machines, patience).await?;
+    let machines = &zones::as_told(machines, &nodes)[..];
+    zones::check_joining(map, machines)?;
     let known = map.clone();
     let create = async |judges: &Judges| {
         judges.hear(fleet, map).await;

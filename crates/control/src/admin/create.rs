@@ -18,9 +18,9 @@ use tonic::Code;
 use super::desk::Counts;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
 use super::number::Number;
-use super::seeding;
 use super::succession::seq_of;
 use super::topology::Machine;
+use super::{seeding, zones};
 use crate::{generations, map};
 
 /// A plan for `machines` to hold a partition.
@@ -139,6 +139,7 @@ async fn meet_once(
             Ok(node) if node.addr != machine.addr => {
                 format!("it calls itself {}: use that, or change its --advertise", node.addr)
             }
+            Ok(node) if let Some(why) = zones::objection(machine, &node) => why,
             Ok(node) if node.seat.is_none() && node.is_old() => {
                 format!("it runs release {}: upgrade it before it joins", node.release)
             }
@@ -208,12 +209,15 @@ pub async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> R
         bail!("{} is a node of {}: use another", host.addr, map::name(other.partition));
     }
     let name = map.cluster.clone().unwrap_or_default().name;
-    for node in meet(fleet, &name, machines, ASKING).await? {
-        check_not_restoring(&node)?;
+    let nodes = meet(fleet, &name, machines, ASKING).await?;
+    for node in &nodes {
+        check_not_restoring(node)?;
         let is_blank = node.seat.is_none() && node.head.is_none();
         ensure!(is_blank, "{} holds a store: start it on an empty directory", node.addr);
     }
-    Ok(plan(fleet, 0, machines).hosts)
+    let machines = zones::as_told(machines, &nodes);
+    zones::check_joining(map, &machines)?;
+    Ok(plan(fleet, 0, &machines).hosts)
 }
 
 /// `machine` with its id, if an earlier run has had it seated in `placement`. A leader does that before

@@ -14,8 +14,9 @@ use super::add_partition::{self, Addition};
 use super::fleet::{self, ASKING, Fleet, Patience};
 use super::judges::Judges;
 use super::topology::{Machine, Topology, check_partition};
-use super::{create, init, pool, spares};
+use super::{create, init, pool, spares, zones};
 use crate::map::{self, CATALOGUE};
+use crate::regions::are_one_zone;
 
 const COPIES: usize = 3;
 
@@ -64,6 +65,7 @@ pub async fn grow(fleet: &Fleet, args: &Growth) -> Result<(ClusterMap, Vec<Spare
         zone: it.zone.clone(),
         line: None,
     }));
+    zones::check_joining(&map, &free)?;
 
     while let number = map::partitions(&map).len()
         && number < args.partitions
@@ -90,8 +92,7 @@ pub async fn grow(fleet: &Fleet, args: &Growth) -> Result<(ClusterMap, Vec<Spare
 /// Creates partition 0 and the catalogue, unless the catalogue has been created.
 async fn found(fleet: &Fleet, args: &Growth) -> Result<()> {
     let meet = async |addrs: &[String]| {
-        let unplaced = |addr: &String| Machine { addr: addr.clone(), zone: "".into(), line: None };
-        let machines = Vec::from_iter(addrs.iter().map(unplaced));
+        let machines = Vec::from_iter(addrs.iter().map(|addr| Machine::anywhere(addr)));
         create::meet(fleet, &args.cluster, &machines, args.patience.timeout.0).await
     };
     let catalogue = meet(&args.catalogue).await?.iter().map(machine).collect::<Result<Vec<_>>>()?;
@@ -102,6 +103,8 @@ async fn found(fleet: &Fleet, args: &Growth) -> Result<()> {
     check_partition(&catalogue, COPIES).map_err(|why| anyhow!("in the catalogue, {why}"))?;
     let nodes = meet(&args.nodes).await?;
     let earlier = init::existing(fleet, &nodes).await?;
+    let named = catalogue.iter().map(|it| &*it.zone).chain(nodes.iter().map(|it| &*it.zone));
+    zones::check_spelling([], named).map_err(|why| anyhow!("nothing was changed, since {why}"))?;
     // A pool that has lost its catalogue must not be given an empty one unasked.
     ensure!(
         earlier.as_ref().is_none_or(|map| map::partitions(map).len() == 1),
@@ -167,7 +170,11 @@ fn machine(node: &Description) -> Result<Machine> {
 /// Takes the first free node of each of the three zones that have most of them.
 fn choose(free: &mut Vec<Machine>, number: usize) -> Result<Vec<Machine>> {
     let mut zones = BTreeMap::<&str, Vec<&Machine>>::new();
-    free.iter().for_each(|node| zones.entry(&node.zone).or_default().push(node));
+    for node in &*free {
+        // A pool that an earlier release made may have two spellings.
+        let known = zones.keys().copied().find(|zone| are_one_zone(zone, &node.zone));
+        zones.entry(known.unwrap_or(&node.zone)).or_default().push(node);
+    }
     ensure!(
         zones.len() >= COPIES,
         "partition {number} needs a blank node in each of three zones, but they are only in {:?}: \

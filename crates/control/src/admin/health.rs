@@ -7,6 +7,7 @@ use shardroot_wire::pb::{Description, HostStatus, Placement, Role};
 
 use super::fleet::{self, Report};
 use super::number::Number;
+use super::zones;
 use crate::map::CATALOGUE;
 
 /// A disk with less than this part of it free is a problem.
@@ -69,6 +70,7 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
         }
         found.extend(report.answer.iter().flat_map(|it| disk_problems(it, reports.len() == 1)));
     }
+    found.extend(zones::problems(reports));
     found.extend(backup_problems(reports));
     // No commit waits for the catalogue.
     let worst =

@@ -35,3 +35,4 @@ pub mod spares;
 pub mod succession;
 pub mod topology;
 pub mod upgrade;
+pub mod zones;

@@ -30,7 +30,9 @@ pub async fn replace(fleet: &Fleet, mut map: ClusterMap, args: &Replacement) -> 
     );
     let reports = fleet.survey(&placement, ASKING).await;
     let mut hosts = Vec::from_iter(reports.iter().map(|it| it.host.clone()));
-    regions::keep_to_one(&map, placement.partition, &mut hosts, args)?;
+    if !fleet::leader(&reports).is_some_and(|(_, leader)| regions::is_stranded(&map, leader)) {
+        regions::keep_to_one(&map, placement.partition, &mut hosts, args)?;
+    }
     let at = |addr: &str| hosts.iter().find(|host| host.addr == addr).cloned();
     match (at(&args.old), at(&args.new)) {
         (Some(old), Some(new)) if hosts.len() > 3 => {
@@ -97,8 +99,11 @@ async fn admit(
     let zone = args.zone.as_deref().or(old.given_zone()).unwrap_or(&args.new).into();
     let new = Machine { addr: args.new.clone(), zone, line: None };
     // With a fourth node another replacement is under way, and the leader rules on that.
+    // The two that stay may share a zone already, which must not hold up a repair.
     if let [one, other] = hosts.iter().filter(|host| *host != old).collect::<Vec<_>>()[..] {
-        check_partition(&[one.into(), other.into(), new.clone()], 3).map_err(|why| anyhow!(why))?;
+        for stays in [one, other] {
+            check_partition(&[stays.into(), new.clone()], 2).map_err(|why| anyhow!(why))?;
+        }
     }
     if let Some(host) = create::seated_early(fleet, map, placement, &new).await {
         return Ok((host, true));

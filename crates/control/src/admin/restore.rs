@@ -19,8 +19,8 @@ use super::consent::Consent;
 use super::desk::{Bar, Counts};
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::seeding::Overrides;
-use super::topology::{Machine, Topology, check_partition};
-use super::{catalogue, create, init};
+use super::topology::{Machine, Topology, check_partition, place};
+use super::{catalogue, create, init, zones};
 use crate::map;
 
 /// How often nodes are asked to restore, if they keep coming back without what they had.
@@ -453,9 +453,39 @@ pub fn fit(given: Option<Topology>, archive: &Archive) -> Result<Topology> {
     Ok(Topology { listed: topology.partitions.len(), ..topology })
 }
 
+/// The `saved` map's topology, in the zones that its machines are in now. A scheduler may have put
+/// them anywhere. The same nodes always give the same partitions, so a second run finds the first's.
+pub async fn rezone(fleet: &Fleet, saved: Topology, patience: Patience) -> Result<Topology> {
+    let machines = saved.partitions.iter().flatten().chain(&saved.catalogue);
+    let machines = Vec::from_iter(machines.map(|it| Machine::anywhere(&it.addr)));
+    let nodes = create::meet(fleet, &saved.cluster, &machines, patience.timeout.0).await?;
+    let catalogue = zones::as_told(&saved.catalogue, &nodes);
+    let mut partitions =
+        Vec::from_iter(saved.partitions.iter().map(|it| zones::as_told(it, &nodes)));
+    let unfit = |why| {
+        anyhow!(
+            "the saved map will not do, since its nodes are now in other zones ({why}): give a topology"
+        )
+    };
+    let named = partitions.iter().flatten().chain(&catalogue).map(|it| &*it.zone);
+    let known = saved.partitions.iter().flatten().chain(&saved.catalogue).map(|it| &*it.zone);
+    zones::check_spelling(known, named).map_err(unfit)?;
+    if partitions.iter().any(|crew| check_partition(crew, crew.len()).is_err()) {
+        let crews = Vec::from_iter(partitions.iter_mut().filter(|crew| crew.len() > 1));
+        let mut free = Vec::from_iter(crews.iter().flat_map(|crew| crew.iter().cloned()));
+        free.sort_by(|one, other| one.addr.cmp(&other.addr));
+        crews.into_iter().zip(place(free, 3).map_err(unfit)?).for_each(|(crew, new)| *crew = new);
+    }
+    partitions.iter().try_for_each(|crew| check_partition(crew, crew.len())).map_err(unfit)?;
+    Ok(Topology { partitions, catalogue, ..saved })
+}
+
 fn topology_of(Archive { map, catalogue, .. }: &Archive) -> Result<Topology> {
     let machines = |Placement { partition, hosts, .. }: &Placement| {
-        let machines = Vec::from_iter(hosts.iter().map(Machine::from));
+        // A restore gives no standbys. A partition that never left the standby region has only those zones.
+        let (standbys, voters): (Vec<_>, Vec<_>) =
+            hosts.iter().map(Machine::from).partition(|it| map.stands_by(&it.zone));
+        let machines = if voters.is_empty() { standbys } else { voters };
         // It may have been saved in the middle of a replacement.
         check_partition(&machines, if machines.len() == 1 { 1 } else { 3 }).map_err(|why| {
             anyhow!("the saved map will not do for partition {partition} ({why}): give a topology")

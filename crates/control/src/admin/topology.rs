@@ -8,6 +8,9 @@ use shardroot_store::limits;
 use shardroot_wire::pb::Host;
 use toml::Spanned;
 
+use super::zones::check_spelling;
+use crate::regions::are_one_zone;
+
 /// A cluster that is to be created.
 #[derive(Debug)]
 pub struct Topology {
@@ -144,7 +147,21 @@ fn machines_in(text: &str, zones: &Zones) -> Result<Vec<Machine>, Mistake> {
         }));
     }
     machines.sort_by_key(|machine| machine.line);
+    let first = machines.first().and_then(|machine| machine.line).unwrap_or(1);
+    check_spelling([], zones.keys().map(String::as_str)).map_err(|why| (first, why))?;
     check_addresses(&machines).map(|()| machines)
+}
+
+impl Machine {
+    /// The one at `addr`, in whichever zone it is.
+    pub fn anywhere(addr: &str) -> Self {
+        Self { addr: addr.into(), zone: addr.into(), line: None }
+    }
+
+    /// Whether it was given a zone. Any other has its address there.
+    pub fn has_zone(&self) -> bool {
+        self.zone != self.addr
+    }
 }
 
 impl From<&Host> for Machine {
@@ -187,7 +204,7 @@ pub fn parse_machine(text: &str) -> Result<Machine, String> {
 fn take_or_add(free: &mut Vec<Machine>, addr: &str, line: usize) -> Machine {
     match free.iter().position(|machine| machine.addr == addr) {
         Some(index) => free.remove(index),
-        None => Machine { addr: addr.into(), zone: addr.into(), line: Some(line) },
+        None => Machine { line: Some(line), ..Machine::anywhere(addr) },
     }
 }
 
@@ -213,7 +230,7 @@ pub fn check_partition(machines: &[Machine], replicas: usize) -> Result<(), Stri
             if one.addr == other.addr {
                 return Err(format!("{} is named twice", one.addr));
             }
-            if one.zone == other.zone {
+            if are_one_zone(&one.zone, &other.zone) {
                 return Err(format!(
                     "{} and {} are both in zone \"{}\": each copy needs a zone of its own",
                     other.addr, one.addr, one.zone
@@ -226,7 +243,7 @@ pub fn check_partition(machines: &[Machine], replicas: usize) -> Result<(), Stri
 
 /// Forms partitions, always from the zones that have most nodes left. That succeeds whenever any
 /// placement does: when no zone has more nodes than there are partitions.
-fn place(machines: Vec<Machine>, replicas: usize) -> Result<Vec<Vec<Machine>>, String> {
+pub(super) fn place(machines: Vec<Machine>, replicas: usize) -> Result<Vec<Vec<Machine>>, String> {
     if replicas == 1 {
         return Ok(machines.into_iter().map(|machine| vec![machine]).collect());
     }
@@ -329,6 +346,7 @@ mod tests {
             (format!("catalogue = ['a:1',\n'a:1', 'b:1']\n{good}"), 2, "already on line 1"),
             (format!("catalogue = ['a', 'b:1', 'c:1']\n{good}"), 1, "no address"),
             (format!("catalogue = ['h0-0:7400', 'h0-1:7400', 'c:1']\n{good}"), 1, "both in zone"),
+            (good.replace("z1", "Z0"), 3, "name one zone"),
             (zones(&[2, 1, 1]), 2, "whole partitions"),
             (zones(&[3, 2, 1]), 2, "zone \"z0\" has 3"),
             (zones(&[]), 2, "no nodes"),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use shardroot_control::regions::are_one_zone;
 use shardroot_groups::CATALOGUE;
 use shardroot_replication::HomeZone;
 use shardroot_wire::pb::ClusterMap;
@@ -20,7 +21,9 @@ pub fn home(map: &ClusterMap, partition: u32, preferred: Option<&str>) -> Option
     let hosts = map::placement(map, partition)?.hosts.iter();
     let is_fit = |zone: &&str| !zone.is_empty() && !map.stands_by(zone);
     let zones: BTreeSet<&str> = hosts.map(|it| &*it.zone).filter(is_fit).collect();
-    if let Some(zone) = preferred.filter(|zone| zones.contains(zone)) {
+    if let Some(&zone) =
+        zones.iter().find(|it| preferred.is_some_and(|zone| are_one_zone(it, zone)))
+    {
         return Some(HomeZone { zone: zone.into(), after: TO_PREFERRED });
     }
     let live = map.placements.iter().filter(|it| it.retired.is_none() && it.partition != CATALOGUE);
@@ -54,7 +57,7 @@ mod tests {
         assert_eq!(homes(4, zones, None), ["a", "b", "c", "a"].map(some));
         assert_eq!(homes(2, zones, Some("elsewhere")), ["a", "b"].map(some));
         assert_eq!(homes(2, zones, Some("c")), ["c", "c"].map(some));
-        assert_eq!(homes(1, zones, Some("c")), [some("c")]);
+        assert_eq!(homes(1, zones, Some("C")), [some("c")]);
         assert_eq!(homes(1, zones, None), [None]);
         assert_eq!(homes(2, [""; 3], None), [None, None]);
     }

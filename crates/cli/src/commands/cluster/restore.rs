@@ -8,7 +8,7 @@ use shardroot_control::admin::archive::Archive;
 use shardroot_control::admin::create;
 use shardroot_control::admin::fleet::Patience;
 use shardroot_control::admin::init::with_catalogue;
-use shardroot_control::admin::restore::{Restore, fit};
+use shardroot_control::admin::restore::{Restore, fit, rezone};
 use shardroot_control::map;
 
 use crate::admin::{fleet, read_topology, scratch};
@@ -59,7 +59,11 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
     args.noting.from.clone_from(&args.from);
     args.key.apply()?;
     let (fleet, archive) = (fleet(&args.tls)?, Archive::open(&args.from, scratch)?);
-    let topology = fit(args.topology.as_deref().map(read_topology).transpose()?, &archive)?;
+    let mut topology = fit(args.topology.as_deref().map(read_topology).transpose()?, &archive)?;
+    // Without --take-over it is refused, and need not wait for any node.
+    if args.topology.is_none() && args.take_over && !args.dry_run {
+        topology = crate::runtime::block_on(rezone(&fleet, topology, args.patience))?;
+    }
     let restore = Restore {
         fleet: &fleet,
         archive: &archive,

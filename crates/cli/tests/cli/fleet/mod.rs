@@ -19,3 +19,4 @@ mod seeds;
 mod slips;
 mod status;
 mod unsettled;
+mod zones;

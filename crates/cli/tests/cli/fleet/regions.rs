@@ -4,8 +4,10 @@ use std::fs;
 use std::ops::Range;
 
 use serde_json::{Value, json};
+use shardroot_wire::pb::{ClusterMap, Regions};
 
 use super::rig::{CATALOGUE, Rig, reports};
+use super::slips::{map_of, share};
 use crate::support::{Call, Ran, Running, eventually, shardroot};
 
 /// Partition `p` is on the machines from `3 * p` at home, and from `WEST + 3 * p` in the west.
@@ -343,7 +345,7 @@ fn a_standby_makes_the_backups_and_a_restore_needs_its_region_added_again() {
     all.iter().for_each(|&machine| rig.destroy(machine));
     rig.flags.clear();
     rig.start_all(all);
-    restore().run().success();
+    shardroot(["cluster", "restore", "--take-over", "--from", to]).run().success();
     assert_eq!(rig.healthy().get("can_take_over"), None);
     add(&rig, "west", WEST..WEST + 3).success();
     switch(&rig, "west");
@@ -369,4 +371,29 @@ fn the_manual_s_drill_runs_as_it_is_written() {
     assert_eq!(hows, ["swapped", "swapped", "forced"]);
     let values = Vec::from_iter(lines.iter().filter_map(|line| line["value"].as_str()));
     assert_eq!(values, ["hello", "hello", "hello"]);
+}
+
+#[test]
+fn a_partition_that_stays_in_the_old_region_is_not_called_switched() {
+    let mut rig = at_home(1, false, &[]);
+    rig.put(0, 0, "kept").run().success();
+    // As a takeover of the other partitions leaves it.
+    let zones = [0, 1, 2].map(zone).into();
+    let order = Regions { serial: 1 << 32, active: "west".into(), standby: "home".into(), zones };
+    let map = ClusterMap { regions: Some(order), ..map_of(&rig, 0) };
+    (0..3).chain(CATALOGUE).for_each(|machine| share(&rig, machine, map.clone()));
+    rig.status_when("it is named", |it| it["healthy"] == false && reports(it, "serves in home"));
+    run(&rig, "cluster region switch --to west").fails_with("nothing was changed");
+    run(&rig, "cluster region remove home").fails_with("still needs the votes of home");
+    add(&rig, "home", 3..6).fails_with("serves in home");
+
+    rig.start_all(WEST..WEST + 3);
+    for (old, new) in (0..3).zip(WEST..) {
+        let (old, zone, new) = (rig.addr(old), zone(new), rig.addr(new));
+        run(&rig, &format!("cluster replace {old} {new} --zone {zone}")).success();
+    }
+    assert_eq!(switch(&rig, "west")[0]["how"], "swapped");
+    run(&rig, "cluster region remove home").success();
+    (0..3).for_each(|machine| rig.destroy(machine));
+    assert_eq!(rig.get(WEST, 0), "kept");
 }

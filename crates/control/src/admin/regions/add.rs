@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use shardroot_wire::pb::{ClusterMap, Host, Placement, Regions, StandbysRequest};
 
-use super::{announce, check_catalogue, created, for_all, is_switching, remind};
+use super::{
+    WAY_ACROSS, announce, check_catalogue, created, for_all, needs_standby_region, remind,
+};
+use crate::admin::create;
 use crate::admin::desk::Counts;
 use crate::admin::fleet::{self, ACTING, Fleet, Patience, Report};
 use crate::admin::topology::{Machine, check_partition};
-use crate::admin::{census, create};
 use crate::map;
 use crate::regions::{self, HOME};
 
@@ -30,6 +32,9 @@ pub async fn add(
     regions::give(&mut planned, order.clone(), fleet.random());
     let is_standby = |host: &Host| planned.stands_by(&host.zone);
     let lacking = Vec::from_iter(placements.iter().filter(|it| !it.hosts.iter().any(is_standby)));
+    if let Some(stranded) = placements.iter().find(|it| it.hosts.iter().all(is_standby)) {
+        bail!("partition {} serves in {name}: first {WAY_ACROSS}", stranded.partition);
+    }
     if let Some(lone) = lacking.iter().find(|placement| placement.hosts.len() < 3) {
         bail!("partition {} has one copy: first run `cluster add-replicas`", lone.partition);
     }
@@ -101,14 +106,18 @@ pub async fn remove(
         "the standby region is {}, not {name}",
         order.standby
     );
-    for reports in census::take(fleet, &placements).await? {
-        if let Some((_, leader)) = fleet::leader(&reports).filter(|it| is_switching(&order, it.1)) {
-            bail!(
+    let check = async |placement: &Placement| {
+        let can_spare = async |reports: &[Report]| match fleet::leader(reports) {
+            None => Ok(Err("nothing was changed, since it has no leader".to_owned())),
+            Some((_, leader)) if needs_standby_region(&map, leader) => bail!(
                 "nothing was changed, since {} still needs the votes of {name}: see `cluster status`",
-                map::name(leader.seat.as_ref().map_or(0, |seat| seat.partition))
-            );
-        }
-    }
+                map::name(placement.partition)
+            ),
+            Some(_) => Ok(Ok(())),
+        };
+        fleet.until(placement, patience, can_spare).await
+    };
+    for_all(&placements, check).await?;
     announce(fleet, &mut map, Regions { active: order.active, ..Regions::default() }).await;
     let shed = async |placement| {
         let is_rid = async |reports: &[Report]| {

@@ -57,10 +57,27 @@ async fn remind(fleet: &Fleet, map: &ClusterMap, leader: &Host) -> Result<()> {
     Ok(())
 }
 
-/// Whether the partition that `leader` leads has yet to end a switch to the active region of `order`.
-fn is_switching(order: &Regions, leader: &Description) -> bool {
-    !leader.region.is_empty()
-        && (leader.region != order.active || leader.members.iter().any(|it| it.standby && it.voter))
+/// What to do for a partition that [`is_stranded`].
+const WAY_ACROSS: &str = "move each of its nodes with `cluster replace OLD NEW --zone ZONE`";
+
+/// Whether the log of `node` has no standbys, and has members in the standby region of `map`. No switch
+/// moves those. A takeover leaves no standbys either, so only the zones tell the two apart.
+pub(super) fn is_stranded(map: &ClusterMap, node: &Description) -> bool {
+    let is_catalogue = node.seat.as_ref().is_some_and(|seat| seat.partition == CATALOGUE);
+    let mut hosts = node.members.iter().flat_map(|member| &member.host);
+    !is_catalogue && node.region.is_empty() && hosts.any(|host| map.stands_by(&host.zone))
+}
+
+/// Whether the log of `node` has members in the active region of `map` alone.
+fn is_wholly_active(map: &ClusterMap, node: &Description) -> bool {
+    node.region.is_empty() && !is_stranded(map, node)
+}
+
+/// Whether the partition that `leader` leads would stop, or lose copies, without the standby region.
+fn needs_standby_region(map: &ClusterMap, leader: &Description) -> bool {
+    let has_turned = map.regions.as_ref().is_some_and(|order| order.active == leader.region);
+    !is_wholly_active(map, leader)
+        && (!has_turned || leader.members.iter().any(|it| it.standby && it.voter))
 }
 
 /// Refuses a catalogue that the loss of either region would stop.
@@ -131,6 +148,14 @@ pub fn part(
 pub fn problem(map: &ClusterMap, placement: &Placement, reports: &[Report]) -> Option<Problem> {
     let (order, partition) = (map.with_standby()?, placement.partition);
     let standby = &order.standby;
+    if fleet::leader(reports).is_some_and(|(_, leader)| is_stranded(map, leader)) {
+        let message = format!("it serves in {standby}, which is to stand by: {WAY_ACROSS}");
+        return Some(Problem {
+            severity: Severity::Degraded,
+            partition: Number(partition),
+            message,
+        });
+    }
     let why = match fleet::leader(reports) {
         Some((_, leader)) if regions::can_take_over(map, partition, &leader.members) => {
             return None;

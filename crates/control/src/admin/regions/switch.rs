@@ -8,7 +8,7 @@ use shardroot_wire::parse_root;
 use shardroot_wire::pb::{ClusterMap, Description, Placement, Regions};
 
 use super::takeover::{self, Kept};
-use super::{created, for_all, remind};
+use super::{WAY_ACROSS, created, for_all, is_wholly_active, remind};
 use crate::admin::census;
 use crate::admin::consent::Consent;
 use crate::admin::desk::Counts;
@@ -60,12 +60,13 @@ pub async fn switch(
     };
     let mut ordered = map.clone();
     regions::give(&mut ordered, order, fleet.random());
+    let is_new = ordered.regions != map.regions;
     let leaderless = |(_, reports): &&(Placement, Vec<Report>)| fleet::leader(reports).is_none();
     let is_forcible = |it: &&(_, Vec<_>)| takeover::objection(&ordered, &args.to, &it.1).is_none();
     let orphans = Vec::from_iter(surveys.iter().filter(leaderless).filter(is_forcible));
     let objection = |(_, reports): &(Placement, Vec<Report>)| match fleet::leader(reports) {
         // A takeover is no time to be choosy.
-        Some((_, leader)) => objection(&map, &args.to, leader, orphans.is_empty()),
+        Some((_, leader)) => objection(&ordered, &args.to, leader, is_new, orphans.is_empty()),
         None => takeover::objection(&ordered, &args.to, reports),
     };
     let named = |placement: &Placement, why| format!("{}: {why}", map::name(placement.partition));
@@ -148,20 +149,27 @@ async fn look(fleet: &Fleet, map: &mut ClusterMap) -> Result<Vec<(Placement, Vec
     Ok(placements.into_iter().zip(surveys).collect())
 }
 
-/// Why the partition of `leader` cannot be swapped `to` a region. If it `needs_all`, one late standby is why.
-fn objection(map: &ClusterMap, to: &str, leader: &Description, needs_all: bool) -> Option<String> {
-    let is_ordered = map.regions.as_ref().is_some_and(|regions| regions.active == to);
-    if leader.region == to || (leader.region.is_empty() && is_ordered) {
+/// Why the partition of `leader` cannot be swapped `to` the active region of `map`. If that order
+/// `is_new` and it `needs_all`, one late standby is why.
+fn objection(
+    map: &ClusterMap,
+    to: &str,
+    leader: &Description,
+    is_new: bool,
+    needs_all: bool,
+) -> Option<String> {
+    if leader.region == to || is_wholly_active(map, leader) {
         return None;
     }
     let standbys = Vec::from_iter(leader.members.iter().filter(|it| it.standby && !it.leaving));
     if standbys.is_empty() {
-        return Some(format!("it has no nodes in {to}: see `cluster region add`"));
+        // Standbys can be added only in the region that stands by.
+        let advice = if is_new && needs_all { "see `cluster region add`" } else { WAY_ACROSS };
+        return Some(format!("it has no standbys in {to}, so it cannot go there: {advice}"));
     }
     let late = standbys.iter().find(|member| !member.healthy() && !member.voter)?;
     let addr = &late.host.as_ref()?.addr;
-    (needs_all && !is_ordered)
-        .then(|| format!("{addr} does not keep up: bring it back, or replace it"))
+    (needs_all && is_new).then(|| format!("{addr} does not keep up: bring it back, or replace it"))
 }
 
 async fn await_swaps(
@@ -176,7 +184,7 @@ async fn await_swaps(
         };
         let runs = |host| reports.iter().any(|it| Some(&it.host) == host && it.answer.is_ok());
         let mut active = node.members.iter().filter(|member| !member.standby && !member.leaving);
-        let is_done = ["", &args.to].contains(&&*node.region)
+        let is_done = (node.region == args.to || is_wholly_active(map, node))
             && !node.changing
             && active.clone().any(|member| member.host.as_ref() == Some(leader))
             && active.all(|member| member.voter || !runs(member.host.as_ref()));

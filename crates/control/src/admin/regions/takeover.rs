@@ -7,6 +7,7 @@ use shardroot_replication::{ENOUGH_STANDBYS, LEASE_WAIT, era};
 use shardroot_wire::pb::{ClusterMap, Description, ForceRecoverRequest, Head, Placement};
 use tonic::Code;
 
+use super::is_wholly_active;
 use super::switch::Switch;
 use crate::admin::fleet::{self, ACTING, Fleet, Report};
 use crate::admin::span::Span;
@@ -68,8 +69,8 @@ pub(super) async fn check(
     let (mut facts, mut lines) = (Vec::new(), Vec::new());
     for (placement, reports) in orphans {
         let (name, best) = (map::name(placement.partition), heirs(map, reports)[0]);
-        // An earlier run has forced it.
-        if best.region.is_empty() {
+        // It has nothing in the other region to lose, as after an earlier run.
+        if is_wholly_active(map, best) {
             continue;
         }
         let age = best.lag_ms.map(|lag| Span(Duration::from_secs(lag.div_ceil(1000))));
@@ -121,8 +122,8 @@ pub(super) async fn revive(
     let mut watch = async || loop {
         let reports = fleet.survey(&live, 2 * census::PATIENCE).await;
         let heirs = heirs(map, &reports);
-        let is_forced = heirs.first().is_some_and(|best| best.region.is_empty());
-        if fleet::leader(&reports).is_some() || is_forced {
+        let has_crossed = heirs.first().is_some_and(|best| is_wholly_active(map, best));
+        if fleet::leader(&reports).is_some() || has_crossed {
             return Ok(());
         }
         if !may_elect(&reports) || began.elapsed() > ELECTING {
