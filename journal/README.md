@@ -133,6 +133,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [crowded-leaders](replication/crowded-leaders.md) | Sick leaders on real machines, whose followers are never quite well |
 | [slow-processors](replication/slow-processors.md) | Handing over to a quicker machine, and how to tell one |
 | [sick-leaders](replication/sick-leaders.md) | Telling a sick leader from a busy one, and where leaders belong |
+| [pauses](replication/pauses.md) | Why a node that was paused gives its lease up |
 | [double-faults](replication/double-faults.md) | Which two faults heal with no person, and why the rest cannot |
 | [replication-speed](replication/replication-speed.md) | Making three copies fast |
 | [catching-up](replication/catching-up.md) | The pace of a replay or a fetch, and what it costs commits and reads |
@@ -162,6 +163,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [confirm-as-recovery](control/confirm-as-recovery.md) | Why `cluster confirm` starts no epoch |
 | [sides](control/sides.md) | Which of two forced recoveries stands, with no clock |
 | [leases](control/leases.md) | How nodes that are cut off stop before a forced recovery serves |
+| [read-back](control/read-back.md) | What commands inferred, and where they read it now |
 | [reruns](control/reruns.md) | How a command shuts out what an interrupted run has left on its way |
 | [rolling-upgrades](control/rolling-upgrades.md) | Upgrading one node at a time: a floor for each partition, and then a level for the cluster |
 | [control-from-a-seed](control/control-from-a-seed.md) | Running whole clusters of the real program from a seed, and the planted bugs that it finds. They are in [control-plants.patch](patches/control-plants.patch) |

@@ -42,14 +42,17 @@ class Pod:
                 if self.name not in self.kubelet.held_down:
                     self._run_container()
                 time.sleep(STEP)
-        self._report("Succeeded")
+        self._report("Failed" if self._is_finished() and self.exits[-1] else "Succeeded")
         self.deleted.wait()
         only_this = {"gracePeriodSeconds": 0, "preconditions": {"uid": self.metadata["uid"]}}
         self.is_gone = True
         self.kubelet.api.call("DELETE", self.path, only_this, or_conflict=True)
 
     def _is_finished(self) -> bool:
-        return self.spec["restartPolicy"] == "OnFailure" and self.exits[-1:] == [0]
+        policy = self.spec["restartPolicy"]
+        if not self.exits or policy == "Always":
+            return False
+        return policy == "Never" or self.exits[-1] == 0
 
     def _run_container(self) -> None:
         self.process = process = self.sandbox.start()

@@ -74,7 +74,7 @@ pub fn place(map: &ClusterMap, zone: &str) -> Place {
 pub fn can_take_over(map: &ClusterMap, partition: u32, members: &[HostStatus]) -> bool {
     let is_of_use = |member: &&HostStatus| match (partition, &member.host) {
         (CATALOGUE, Some(host)) => member.voter && place(map, &host.zone) != Place::Active,
-        _ => member.standby && !member.leaving,
+        _ => member.standby,
     };
     members.iter().filter(|member| member.healthy()).filter(is_of_use).count() >= ENOUGH_STANDBYS
 }

@@ -220,6 +220,21 @@ impl Notary {
     }
 }
 
+/// Whether `ask` only reads a partition's notes, as a node does to learn whether its disk is an old one.
+pub fn reads_notes(ask: &Ask) -> bool {
+    let is_of_notes = |key: &[u8]| key.starts_with(NOTES.as_bytes());
+    match ask {
+        Ask::Read(reads) => match &reads[..] {
+            [Read::Get { shard: DEEDS_SHARD, key }] => is_of_notes(key),
+            [Read::Scan(Scan { shard: DEEDS_SHARD, start, end: Some(end), .. })] => {
+                is_of_notes(start) && is_of_notes(end)
+            }
+            _ => false,
+        },
+        _ => false,
+    }
+}
+
 /// Whether `ask` only saves a note. That shows nothing of the witness, so it is not itself noted.
 pub fn is_note(ask: &Ask) -> bool {
     let puts_one = |op: &Op| matches!(op, Op::Put { shard: DEEDS_SHARD, key, .. } if key.starts_with(NOTES.as_bytes()));

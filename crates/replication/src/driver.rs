@@ -214,7 +214,7 @@ pub enum Output {
     /// Put this to the catalogue, and hand the replica the answer.
     AskCatalogue(Question),
     /// The role, leader, term, membership or reason to wait has changed.
-    Changed(Status),
+    Changed(Box<Status>),
     /// Close the replica, install a peer's image and open it again. Repeated while it is needed.
     FetchImage {
         /// The peer.

@@ -6,12 +6,13 @@ use std::time::Duration;
 use crate::membership::{Health, Membership, Seat};
 use crate::node::Node;
 use crate::node::lease::Leases;
+use crate::process::CatalogueId;
 use crate::{Listing, NodeId, Output, Question, VoterList};
 
 /// How long after an answer a node asks again, while it waits for something.
 const RETRY: Duration = Duration::from_millis(500);
 
-/// How often a leader repeats a list that was taken. A catalogue that is recovered has none.
+/// How often a leader repeats a list that was taken. It may not have heard that the catalogue has lost it.
 const REFRESH: Duration = Duration::from_secs(10);
 
 /// The same, under short leases.
@@ -25,9 +26,9 @@ pub(crate) struct Inquiry {
     is_open: bool,
     asked: Duration,
     due: Duration,
-    /// On a leader: its latest list, and the generation of the catalogue that it was made for.
+    /// On a leader: its latest list, and the catalogue that it was made for.
     offer: Option<VoterList>,
-    catalogue: Option<u64>,
+    catalogue: Option<CatalogueId>,
     /// The nodes that a list which that catalogue took has named, and every offer since.
     listed: BTreeSet<NodeId>,
     /// Since when that leader has wanted to take a member off its list.
@@ -110,7 +111,7 @@ impl Inquiry {
     }
 
     pub fn ask_if_due(&mut self, node: &mut Node) {
-        if !self.is_open && node.now >= self.due {
+        if !self.is_open && (node.now >= self.due || node.was_paused_since(self.asked)) {
             (self.is_open, self.asked) = (true, node.now);
             self.met.clear();
             let (offer, ticket) = (self.offer.clone(), self.ticket);

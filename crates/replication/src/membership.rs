@@ -15,7 +15,7 @@ use std::fmt;
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
 use shardroot_store::format::note;
-use shardroot_store::{Bytes, Level, Levels};
+use shardroot_store::{Bytes, Head, Level, Levels};
 
 use crate::legacy;
 use crate::log::Position;
@@ -88,6 +88,10 @@ pub(crate) struct Membership {
     pub standbys: Option<Standbys>,
     /// No [lease](crate::node::lease) is longer than a short one, and the catalogue may have been told so.
     pub short_leases: bool,
+    /// See [`Status::taken_over_at`](crate::Status::taken_over_at). If there is one, it is encoded
+    /// after the rest, where release 0.6.0 does not look.
+    #[serde(skip)]
+    pub taken_over_at: Option<Head>,
 }
 
 /// What such a partition knows of its former voters.
@@ -174,13 +178,18 @@ impl Membership {
 
     pub fn encode(&self) -> Bytes {
         let bytes = postcard::to_extend(self, note::begin_with(self.levels));
+        let append = |bytes, head| postcard::to_extend(head, bytes);
+        let bytes = bytes.and_then(|it| self.taken_over_at.iter().try_fold(it, append));
         note::join(self.epoch, bytes.expect("a membership always serializes"))
     }
 
     pub fn decode(note: &[u8]) -> Option<Self> {
         let (epoch, rest) = note::split(note);
         let membership = match note::split_levels(rest) {
-            Some((levels, rest)) => Self { epoch, levels, ..postcard::from_bytes(rest).ok()? },
+            Some((levels, rest)) => {
+                let (most, rest) = postcard::take_from_bytes(rest).ok()?;
+                Self { epoch, levels, taken_over_at: postcard::from_bytes(rest).ok(), ..most }
+            }
             None => Self { epoch, ..legacy::decode(rest)? },
         };
         let sound = membership.seats.iter().any(|seat| seat.voter)
@@ -367,7 +376,13 @@ impl Membership {
         if let Some(id) = self.to_demote(&health).or_else(|| self.to_promote(&health)) {
             return Some(self.with(|seat| seat.voter ^= seat.id() == id));
         }
-        let gone = self.seats.iter().find(|seat| seat.leaving && !seat.voter)?.id();
+        // A standby is a copy that a takeover counts on, until its successor is one too.
+        let is_spent = |id| {
+            !self.is_standby(id)
+                || health(id) == Health::Away
+                || self.are_new_standbys_ready(&health)
+        };
+        let gone = self.seats.iter().find(|it| it.leaving && !it.voter && is_spent(it.id()))?.id();
         let mut next = self.clone();
         next.remove(gone);
         Some(next)

@@ -299,16 +299,18 @@ impl Body {
         match self {
             Body::Append { .. } => Traffic::Entries,
             Body::Accepted { .. } | Body::Rejected { .. } => Traffic::Acks,
-            Body::Echo(..) | Body::Answer(_) | Body::Voted { .. } | Body::Probed { .. } => {
-                Traffic::Replies
-            }
+            // A complaint takes the leader's own link back: what keeps callers out may keep peers out too.
+            Body::Echo(..)
+            | Body::Answer(_)
+            | Body::Voted { .. }
+            | Body::Probed { .. }
+            | Body::Complaint => Traffic::Replies,
             Body::Hello(_)
             | Body::Beat(..)
             | Body::Time { .. }
             | Body::Ask { .. }
             | Body::Vote { .. }
             | Body::Probe { .. }
-            | Body::Complaint
             | Body::TakeOver => Traffic::Calls,
         }
     }

@@ -16,6 +16,9 @@ const NAME_BITS: u64 = !0 << 44;
 /// A file counts as damaged once it has been unreadable for this long.
 const LASTING: Duration = Duration::from_secs(10);
 
+/// A catalogue's generation and era. A new one of either has no lists.
+pub(crate) type CatalogueId = (u64, u64);
+
 /// Where a partition's leader should be.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HomeZone {
@@ -35,7 +38,7 @@ pub struct Process {
     level: Arc<AtomicU32>,
     is_sole: Arc<AtomicBool>,
     is_own_witness: Arc<AtomicBool>,
-    catalogue: Arc<AtomicU64>,
+    catalogue: Arc<Mutex<Option<CatalogueId>>>,
     era: Arc<AtomicU64>,
     sides: Arc<Mutex<Sides>>,
     /// When its [lease](crate::node::lease) ends.
@@ -84,9 +87,11 @@ impl Process {
         self.name | random & !NAME_BITS
     }
 
-    /// Tells its replica that the cluster has a catalogue of this `generation`, on other nodes.
-    pub fn note_catalogue(&self, generation: u64) {
-        self.catalogue.fetch_max(generation.saturating_add(1), Ordering::Relaxed);
+    /// Tells its replica that the cluster has a catalogue of this `generation` and [`era`](crate::era),
+    /// on other nodes.
+    pub fn note_catalogue(&self, generation: u64, era: u64) {
+        let mut known = self.catalogue.lock();
+        *known = Some((generation, era)).max(*known);
     }
 
     /// Tells its replica that its partition is the catalogue, and has nobody else to ask who votes.
@@ -98,9 +103,9 @@ impl Process {
         self.is_own_witness.load(Ordering::Relaxed)
     }
 
-    /// The generation of the latest catalogue that it knows of.
-    pub(crate) fn catalogue(&self) -> Option<u64> {
-        self.catalogue.load(Ordering::Relaxed).checked_sub(1)
+    /// The latest catalogue that it knows of.
+    pub(crate) fn catalogue(&self) -> Option<CatalogueId> {
+        *self.catalogue.lock()
     }
 
     /// Tells its replica that a leader of its partition has served in this [era](crate::era).
@@ -156,6 +161,10 @@ impl Process {
 
     pub(crate) fn lease(&self) -> Duration {
         *self.lease.lock()
+    }
+
+    pub(crate) fn drop_lease(&self) {
+        *self.lease.lock() = Duration::ZERO;
     }
 
     pub(crate) fn extend_lease(&self, until: Duration) {

@@ -14,7 +14,7 @@ use shardroot_store::format::{Name, checksum};
 use shardroot_store::{Error, Result};
 
 use crate::log::Position;
-use crate::{Config, NodeId};
+use crate::{Config, NodeId, era};
 
 const SLOT: usize = 4096;
 
@@ -77,6 +77,20 @@ impl Owner {
     }
 }
 
+/// The later of the slots in a `replica` file.
+fn latest(bytes: &[u8]) -> Option<(usize, (Owner, Pledge))> {
+    let slots = bytes.chunks(SLOT).enumerate();
+    let slots = slots.filter_map(|(slot, bytes)| Some((slot, Owner::from_slot(bytes)?)));
+    slots.max_by_key(|(_, (_, pledge))| *pledge)
+}
+
+/// Whether the node of this directory has heard of a forced recovery that its log lacks. It only reads.
+pub fn is_left_behind(env: &Env) -> Result<bool> {
+    let file = Files::new(env.disk.clone(), 1).try_open(Name::Replica, Mode::Read)?;
+    let bytes = file.map(|file| file.read_all()).transpose()?.unwrap_or_default();
+    Ok(latest(&bytes).is_some_and(|(_, (_, pledge))| era(pledge.term) > pledge.era))
+}
+
 impl Claim {
     /// Refuses another node's directory. A damaged file counts as missing: forgetting a term is no
     /// worse than an old disk.
@@ -100,9 +114,7 @@ impl Claim {
             }
             read => read?.unwrap_or_default(),
         };
-        let slots = bytes.chunks(SLOT).enumerate();
-        let slots = slots.filter_map(|(slot, bytes)| Some((slot, Owner::from_slot(bytes)?)));
-        match slots.max_by_key(|(_, (_, pledge))| *pledge) {
+        match latest(&bytes) {
             Some((_, (found, _))) if found != owner => Err(Error::Invalid(format!(
                 "{} belongs to {}, and this is {}: start it on its own directory, or an empty one",
                 env.disk.location().display(),

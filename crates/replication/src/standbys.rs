@@ -58,6 +58,12 @@ impl Membership {
         self.seats.iter().filter(|seat| self.is_standby(seat.id()))
     }
 
+    /// Whether the successors of the standbys that are leaving keep pace. They were added last.
+    pub fn are_new_standbys_ready(&self, health: &impl Fn(NodeId) -> Health) -> bool {
+        let (leaving, staying): (Vec<_>, Vec<_>) = self.standby_seats().partition(|it| it.leaving);
+        staying.iter().rev().take(leaving.len()).all(|seat| health(seat.id()).keeps_pace())
+    }
+
     /// With `new` as its standbys, under `order`.
     pub fn with_standbys(&self, new: &[Member], order: &Regions) -> Result<Self, String> {
         let mut next = self.clone();
@@ -85,7 +91,8 @@ impl Membership {
             None
         } else if own.standby.as_ref() == Some(&order.active) {
             // Otherwise a voter that was away could not vote again, and nobody could in its place.
-            let fit = nodes.iter().filter(|&&id| health(id).keeps_pace()).count();
+            let fit =
+                nodes.iter().filter(|&&id| !self.is_leaving(id) && health(id).keeps_pace()).count();
             (fit >= ENOUGH_STANDBYS).then(|| self.turned_over(order.serial))
         } else if own.active == order.active && own.standby != order.standby {
             nodes.iter().all(|&id| !self.votes(id)).then(|| self.without_standbys())

@@ -21,7 +21,8 @@ const FORCE: &str = "`cluster force-recover` goes on without them, and may lose 
 const VOUCH: &str = "if they will not start, and no running node is on an old copy of its disk, \
     `cluster confirm --all --addr ANY` goes on and loses nothing. Otherwise, and ";
 const CHOOSE: &str = "Choose the one to go on from, with `cluster force-recover --keep NODE`";
-const RESCUE: &str = "copy out what you need, then empty its directory";
+const RESCUE: &str = "stop it, copy out what you need with `dump --dir DIR --durable --in-flight \
+    keep`, then empty its directory";
 
 /// A look at the parts of a replica, which changes none.
 pub(crate) struct Standing<'a> {
@@ -56,7 +57,9 @@ impl Standing<'_> {
             last_term: self.node.last().term,
             kept_in_era: self.node.promise.durable().era,
             is_replaced: self.node.is_removed_by_its_side(),
-            last_head: self.node.raft.store().last_head().unwrap_or_else(|| self.node.store.head()),
+            last_head: self.node.last_head(),
+            saved_head: self.node.saved_head(),
+            taken_over_at: self.node.members.taken_over_at,
             saved_index: self.node.log().bounds().saved_index,
             gear: self.gear(),
         }

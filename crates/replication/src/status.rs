@@ -54,6 +54,11 @@ pub struct Status {
     /// The root of the last commit in its log. After a crash its store's may be short of that, though
     /// the commit was saved.
     pub last_head: Head,
+    /// The last commit in its log that it knows to be saved. Another leader may have given later
+    /// `seq`s to other commits.
+    pub saved_head: Head,
+    /// That of the survivor, if its log's last forced recovery was a takeover. Release 0.6.0 drops it.
+    pub taken_over_at: Option<Head>,
     /// The last entry that is committed, and durable here.
     pub saved_index: u64,
     /// How fast a peer may fetch from it without slowing commits, from

@@ -90,7 +90,7 @@ impl Cluster {
     /// Gives a cluster that had none a catalogue. Only `told` hear of it before their next start.
     pub fn add_catalogue(&mut self, told: &[usize]) {
         self.catalogue = Some(Catalogue::new(0));
-        told.iter().for_each(|&node| self.nodes[node].config.process.note_catalogue(0));
+        told.iter().for_each(|&node| self.nodes[node].config.process.note_catalogue(0, 0));
     }
 
     /// From now on, confirms each node that asks for it, if what that asserts is true.

@@ -25,6 +25,8 @@ pub struct Network {
     pub held: u8,
     /// From whom to whom nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Nodes that take no connection. Their own still carry calls and the answers to those.
+    pub walled: BTreeSet<usize>,
     /// For some nodes, the packets in a hundred that are lost on their way to or from there. TCP sends
     /// each again, and all behind it on its connection wait.
     pub lossy: BTreeMap<usize, u8>,
@@ -63,6 +65,7 @@ impl Network {
             repeated: 0,
             held: 0,
             cuts: BTreeSet::new(),
+            walled: BTreeSet::new(),
             lossy: BTreeMap::new(),
             starved: BTreeSet::new(),
             choked: BTreeSet::new(),
@@ -142,6 +145,7 @@ impl Network {
         now: Duration,
     ) -> Vec<Duration> {
         if self.cuts.contains(&(from, to))
+            || self.walled.contains(if traffic.answers().is_some() { &from } else { &to })
             || (bytes > 0 && self.choked.contains(&from))
             || (traffic == Traffic::Entries && self.starved.contains(&to))
         {

@@ -45,10 +45,6 @@ impl Status {
         self.nodes(partition).iter().filter_map(|it| machine_at(text(&it["addr"]))).collect()
     }
 
-    pub fn seq_of(&self, partition: u32, machine: Machine) -> Option<u64> {
-        self.nodes(partition).iter().find(|it| it["addr"] == fleet::addr(machine))?["seq"].as_u64()
-    }
-
     pub fn leader(&self, partition: u32) -> Option<Machine> {
         let leader = self.nodes(partition).iter().find(|it| it["role"] == "leader")?;
         machine_at(text(&leader["addr"]))

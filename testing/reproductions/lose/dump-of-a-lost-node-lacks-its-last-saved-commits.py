@@ -1,6 +1,7 @@
 """Home's nodes crash just after they have confirmed a commit that the standbys lack. The west takes
 over. Home returns, and its nodes say to copy their saved commits out. The manual's way is
-`dump --dir`, after which the directories are emptied. Some dump must have that commit.
+`dump --dir`, after which the directories are emptied. Each dump must have that commit, or refuse
+and name `--durable`. With that flag, one must have it.
 
 With `control` home crashes three seconds later.
 """
@@ -76,10 +77,16 @@ def have_all(seq: int) -> bool:
     return all(it.get("seq", 0) >= seq for it in nodes)
 
 
-def dump(node: int) -> str:
-    command = ("dump", "--dir", TMP / str(node), "--group=acme")
-    done = call(*command)
-    return (call(*command, "--allow-stale") if "--allow-stale" in done.stderr else done).stdout
+def dumps_of(node: int) -> list[str]:
+    """What each way gives that exits 0. Only the last may fail without naming a further flag."""
+    found = []
+    for flags in (), ("--allow-stale",), ("--durable",), ("--durable", "--in-flight=keep"):
+        done = call("dump", "--dir", TMP / str(node), "--group=acme", *flags)
+        if not done.returncode:
+            found.append(done.stdout)
+        elif "--durable" not in done.stderr and "--in-flight" not in done.stderr:
+            verdict(False, f"a dump with {flags} names no way on: {done.stderr}")
+    return found
 
 
 form()
@@ -99,20 +106,22 @@ served = call("get", *at(*WEST), "--group=acme", "last").stdout
 need("confirmed" not in served, "the takeover kept the commit")
 
 start(*HOME)
-need(within(30, lambda: "copy out" in (TMP / "0.log").read_text(), 0.5), "no advice to copy out")
-dumps = [dump(n) for n in VOTERS]
+logs = [TMP / f"{n}.log" for n in VOTERS]
+are_told = within(30, lambda: all("copy out" in it.read_text() for it in logs), 0.5)
+need(are_told, "no advice to copy out")
+dumps = {n: dumps_of(n) for n in VOTERS}
 for n in VOTERS:
     stop(NODES[n])
-dumps += [dump(n) for n in VOTERS]
-having = sum("confirmed" in it for it in dumps)
-if having:
-    verdict(True, f"{having} of 6 dumps have the commit")
-need(any("early" in it for it in dumps), "no dump has any key")
-held = 0
+    dumps[n] += dumps_of(n)
+holders = []
 for n in VOTERS:
     place, copy = TMP / f"backup{n}", TMP / f"copy{n}"
     run("backup", "--dir", TMP / str(n), "--to", place, "--durable", "--in-flight=keep")
     run("restore", "--from", place, "--dir", copy)
-    held += "confirmed" in call("dump", "--dir", copy, "--group=acme", "--sealed").stdout
-need(held, "no directory has the commit")
-verdict(False, f"none of 6 dumps has the confirmed commit, though {held} directories hold it")
+    holders += [n] * ("confirmed" in call("dump", "--dir", copy, "--group=acme", "--sealed").stdout)
+need(holders, "no directory has the commit")
+having = [["confirmed" in it for it in dumps[n]] for n in holders]
+verdict(
+    all(it and all(it) for it in having),
+    f"which dumps of the directories that hold the confirmed commit have it: {having}",
+)

@@ -1,7 +1,7 @@
 """Known fault K43. With a catalogue, a partition on old disks stops (guarantees.md).
 
-SHARDROOT_PREVIOUS names 0.5.0. A pool is upgraded, and saves a commit. A partition's three machines go
-back to snapshots from before their upgrade, and so to 0.5.0. The upgraded catalogue is up, and has a later
+SHARDROOT_PREVIOUS names the last release. A pool is upgraded, and saves a commit. A partition's three machines go
+back to snapshots from before their upgrade, and so to that release. The upgraded catalogue is up, and has a later
 note. Half a minute later they must not serve the old value. With `control` they run this release.
 """
 

@@ -1,7 +1,8 @@
 """Known fault K67. Backup and audit tools read a live directory with no connection (the brief).
 
 A quiet partition's last commit sets a timer, which runs out. History then passes that commit. A tool with
-only read access must still get some answer, if only a stale one. With `control` there is no timer.
+only read access must still get an answer, if only with the `--durable` that its refusal names.
+With `control` there is no timer.
 """
 
 import sys
@@ -33,7 +34,10 @@ for folder in pool.dirs[:3]:
         "verify": ("verify",),
     }
     for name, words in tools.items():
-        if (done := call(*words, "--dir", folder)).returncode:
+        done = call(*words, "--dir", folder)
+        if done.returncode and "--durable" in done.stderr:
+            done = call(*words, "--dir", folder, "--durable")
+        if done.returncode or (name in ("get", "dump") and "kept" not in done.stdout):
             failed[name] = failed.get(name, 0) + 1
             print(name, done.stderr, end="")
 verdict(not failed, f"of three copies, these fail on so many: {failed}")

@@ -1,7 +1,7 @@
 //! Arguments that several commands take.
 
 mod backups;
-
+mod durable;
 mod freshen;
 mod member;
 mod scrub;
@@ -10,6 +10,7 @@ mod target;
 mod units;
 
 pub use backups::{BackupArgs, BackupKey};
+pub use durable::{Durable, parse_in_flight, refuse_less_than_was_lost};
 pub use freshen::Freshen;
 pub use member::MemberArgs;
 pub use scrub::ScrubArgs;

@@ -1,19 +1,16 @@
 //! `backup`: makes, lists, checks and prunes backups.
 
 use std::num::NonZeroU64;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use shardroot_backup::{Damage, InFlight, Keep, Listed, Place, Scope, State, Work, expect_no_fork};
-use shardroot_store::Error;
-use shardroot_store::env::Env;
-use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, Status};
+use shardroot_backup::{Damage, Keep, Listed, Place, Scope, State, Work, expect_no_fork};
+use shardroot_store::observer::Status;
 
-use super::restore::parse_in_flight;
-use crate::args::{BackupKey, Size, Span, default_memory};
+use crate::args::{BackupKey, Durable, Size, Span, default_memory};
 use crate::json::HeadLine;
 use crate::output::Output;
 use crate::progress;
@@ -29,18 +26,8 @@ pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX with the usual AWS_* variables
     #[arg(long, required = true, value_name = "PLACE")]
     to: Option<String>,
-    /// Take all that is saved, returned or not. After a crash that is the root that a reopen would report
-    // It gains no speed. Off, because that root may never have been returned. Turn it on to save
-    // the disk of a node that will not start again, or a quiet partition's letters:
-    // journal/commits/returned.md.
-    #[arg(long)]
-    durable: bool,
-    /// If a crashed replica's last commits are not known to be saved: keep them, though its partition
-    /// may have given them up, or drop them, though it may have saved them
-    // It gains no speed. Off, because either may be the wrong root. Give it when no other copy is
-    // left: journal/bugs/932-durable-backup-has-an-unsaved-commit.md.
-    #[arg(long, value_name = "keep|drop", requires = "durable", value_parser = parse_in_flight)]
-    in_flight: Option<InFlight>,
+    #[command(flatten)]
+    durable: Durable,
     /// Rely on what earlier backups copied, without reading it back
     // Spares one read of the newest backup; not measured. Off, because a backup would build on
     // damage. Turn it on if `backup check` follows:
@@ -184,12 +171,9 @@ fn make(args: &Args, out: Output) -> Result<()> {
     args.key.apply()?;
     let (dir, to) = args.dir.as_ref().zip(args.to.as_ref()).expect("both are required");
     args.freshen.run(dir)?;
-    let snapshot = match args.durable {
-        true => all_saved(dir, args.in_flight)?,
-        false => Observer::open(dir)?.snapshot()?,
-    };
+    let snapshot = args.durable.snapshot(dir)?;
     let status = snapshot.status();
-    if let Some(stale) = status.stale.filter(|_| !args.allow_stale && !args.durable) {
+    if let Some(stale) = status.stale.filter(|_| !args.allow_stale && !args.durable.is_given()) {
         bail!(
             "{} is stale: {stale}. Pass --allow-stale for the last root that a commit returned, \
              or --durable for all that it has saved",
@@ -220,57 +204,6 @@ fn make(args: &Args, out: Output) -> Result<()> {
     });
     out.line(&Joined { head, rest })?;
     Ok(result.map(drop)?)
-}
-
-/// How often to ask a node that is starting or ending what it has saved.
-const TRIES: u32 = 10;
-
-/// `None` if the node has ended meanwhile, or says nothing yet.
-fn by_its_nodes_word(dir: &Path) -> Result<Option<Snapshot>> {
-    // A node says what it has saved only at its next tick.
-    std::thread::sleep(crate::groups::dump::OBSERVER_LAG);
-    let observer = Observer::open(dir)?;
-    let (said, snapshot) = (observer.saved_seq()?, observer.all_saved()?);
-    let is_whole = match said {
-        Some(seq) => snapshot.head().seq >= seq,
-        None => snapshot.status().stale.is_none(),
-    };
-    Ok(is_whole.then_some(snapshot))
-}
-
-/// A lone store goes on from all that its log has. A replica's may end with commits that no other got.
-fn all_saved(dir: &Path, in_flight: Option<InFlight>) -> Result<Snapshot> {
-    let mut tries = 0..TRIES;
-    let logged = loop {
-        match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {
-            Err(Error::Locked(_)) => {}
-            snapshot => break snapshot?,
-        }
-        let dir_is_open = format!("a node has {} open", dir.display());
-        ensure!(in_flight.is_none(), "{dir_is_open}: leave out --in-flight");
-        ensure!(
-            tries.next().is_some(),
-            "{dir_is_open}, and does not say what it has saved: try again once it serves"
-        );
-        if let Some(snapshot) = by_its_nodes_word(dir)? {
-            return Ok(snapshot);
-        }
-    };
-    if !logged.catalog().overview.replicated || in_flight == Some(InFlight::Keep) {
-        return Ok(logged);
-    }
-    let known = Observer::open(dir)?.snapshot()?;
-    let (saved, last) = (known.head().seq, logged.head().seq);
-    if saved >= last {
-        return Ok(logged);
-    }
-    ensure!(
-        in_flight.is_some(),
-        "this replica has commits after seq {saved} that its partition may never save: back up a \
-         copy that runs. If none is left, add --in-flight keep for seq {last}, or --in-flight drop \
-         for seq {saved}, which may lack saved commits"
-    );
-    Ok(known)
 }
 
 #[derive(serde::Serialize)]

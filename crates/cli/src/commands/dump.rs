@@ -2,16 +2,18 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
+use shardroot_backup::Moment;
 use shardroot_client::Client;
 use shardroot_store::observer::{Cursor, Observer, Selection, Snapshot, give_way};
 use shardroot_store::{Bytes, Item, Seq, ShardId};
 
-use super::restore::{InFlightArg, parse_time};
-use crate::args::{BackupKey, Place, Span, Target};
+use super::restore::parse_time;
+use crate::args::{BackupKey, Durable, Place, Span, Target};
 use crate::groups::dump::OBSERVER_LAG;
 use crate::groups::{self, GroupArgs, Sealed};
 use crate::json::{DumpSource, Field, HeadLine, key_mark};
@@ -44,7 +46,7 @@ pub struct Args {
     #[arg(long)]
     allow_stale: bool,
     /// Give in the first line the `cursor` from which `watch` goes on, and each key's `version`
-    #[arg(long, conflicts_with = "group")]
+    #[arg(long, conflicts_with_all = ["group", "durable"])]
     cursor: bool,
     /// Give the keys of every group that a pooled directory serves, by group and lane
     #[arg(long, conflicts_with_all = ["group", "shard", "cursor", "from"])]
@@ -70,9 +72,10 @@ pub struct Args {
     from: Option<String>,
     /// As it was at this time, in UTC unless it has an offset [default: in the newest backup]
     #[arg(long, value_name = "TIME", conflicts_with_all = ["dir", "addr"], value_parser = parse_time)]
+    #[arg(group = "may_be_in_flight")]
     at: Option<SystemTime>,
     #[command(flatten)]
-    in_flight: InFlightArg,
+    durable: Durable,
     #[command(flatten)]
     key: BackupKey,
     #[command(flatten)]
@@ -186,7 +189,10 @@ fn print(args: Args, out: Output) -> Result<()> {
     match args.target.place_to_read()? {
         _ if let Some(from) = &args.from => {
             args.key.apply()?;
-            dump.of_backups(from, args.at.map(|time| args.in_flight.at(time)))
+            dump.of_backups(
+                from,
+                args.at.map(|time| Moment { time, in_flight: args.durable.in_flight }),
+            )
         }
         Place::Remote(_) if args.groups => {
             bail!("--groups needs --dir: a cluster dumps one --group")
@@ -199,15 +205,18 @@ fn print(args: Args, out: Output) -> Result<()> {
                 std::thread::sleep(OBSERVER_LAG);
             }
             let within = args.within.map(|it| it.0).or(args.allow_stale.then_some(Duration::ZERO));
-            let all_saved = || Ok(Observer::open(dir)?.all_saved()?);
+            let all_saved = || match args.durable.is_given() {
+                true => observe(dir, &args),
+                false => Ok(Observer::open(dir)?.all_saved()?),
+            };
             dump.of_directory(
-                || observe(&Observer::open(dir)?, &args),
+                || observe(dir, &args),
                 all_saved,
                 args.sealed.sealed,
                 (within, started),
             )
         }
-        Place::Dir(dir) => dump_dir(Observer::open(dir)?, args, out),
+        Place::Dir(dir) => dump_dir(dir.to_owned(), args, out),
         Place::Remote(remote) => {
             let client = runtime::block_on(remote.connect())?;
             let has_rules = || {
@@ -219,18 +228,22 @@ fn print(args: Args, out: Output) -> Result<()> {
     }
 }
 
-fn observe(observer: &Observer, args: &Args) -> Result<Snapshot> {
+fn observe(dir: &Path, args: &Args) -> Result<Snapshot> {
     give_way();
-    let snapshot = observer.snapshot()?;
-    if let Some(stale) = snapshot.status().stale.filter(|_| !args.allow_stale) {
+    let snapshot = args.durable.snapshot(dir)?;
+    let must_be_fresh = !args.allow_stale && !args.durable.is_given();
+    if let Some(stale) = snapshot.status().stale.filter(|_| must_be_fresh) {
         let seq = snapshot.head().seq;
-        bail!("the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale");
+        bail!(
+            "the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale. \
+             That may lack its last commits: for all that it has saved, add --durable"
+        );
     }
     Ok(snapshot)
 }
 
-fn dump_dir(observer: Observer, args: Args, out: Output) -> Result<()> {
-    let snapshot = &observe(&observer, &args)?;
+fn dump_dir(dir: PathBuf, args: Args, out: Output) -> Result<()> {
+    let (observer, snapshot) = (Observer::open(&dir)?, &observe(&dir, &args)?);
     let args = &args.heeding_rules(|| Ok(snapshot.may_have_rules()))?;
     let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;

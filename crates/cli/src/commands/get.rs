@@ -9,7 +9,7 @@ use shardroot_groups::Observed;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Answer, Bytes, Group, Read, Scan, ShardId};
 
-use crate::args::{Place, Target};
+use crate::args::{Durable, Place, Target, refuse_less_than_was_lost};
 use crate::groups::{GroupArgs, Sealed};
 use crate::json::{AnswerLine, HeadLine};
 use crate::output::Output;
@@ -24,6 +24,8 @@ pub struct GetArgs {
     key: OsString,
     #[command(flatten)]
     sealed: Sealed,
+    #[command(flatten)]
+    durable: Durable,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -56,6 +58,8 @@ pub struct ScanArgs {
     #[command(flatten)]
     sealed: Sealed,
     #[command(flatten)]
+    durable: Durable,
+    #[command(flatten)]
     target: Target,
     #[command(flatten)]
     tenant: GroupArgs,
@@ -73,7 +77,12 @@ struct Line<'a> {
 
 pub fn get(args: GetArgs, out: Output) -> Result<()> {
     let (group, shard) = args.tenant.or_shard(args.shard);
-    print(&args.target, (group, args.sealed), Read::Get { shard, key: bytes(args.key) }, out)
+    print(
+        (&args.target, args.durable),
+        (group, args.sealed),
+        Read::Get { shard, key: bytes(args.key) },
+        out,
+    )
 }
 
 pub fn scan(args: ScanArgs, out: Output) -> Result<()> {
@@ -87,7 +96,7 @@ pub fn scan(args: ScanArgs, out: Output) -> Result<()> {
     };
     let scan = Scan { reverse: args.reverse, limit: args.limit, ..range };
     let scan = args.cursor.map(bytes).into_iter().fold(scan, Scan::resume);
-    print(&args.target, (group, args.sealed), Read::Scan(scan), out)
+    print((&args.target, args.durable), (group, args.sealed), Read::Scan(scan), out)
 }
 
 fn bytes(argument: OsString) -> Bytes {
@@ -95,7 +104,7 @@ fn bytes(argument: OsString) -> Bytes {
 }
 
 fn print(
-    target: &Target,
+    (target, durable): (&Target, Durable),
     (group, Sealed { sealed }): (Option<Group>, Sealed),
     read: Read,
     out: Output,
@@ -103,13 +112,18 @@ fn print(
     let (mut partition, mut tenure) = (target.partition(), None);
     let (head, answers): (_, Vec<Answer>) = match target.place_to_read()? {
         Place::Dir(dir) if let Some(group) = &group => {
-            let snapshot = Observer::open(dir)?.snapshot()?;
+            let snapshot = durable.snapshot(dir)?;
             let (status, groups) = (snapshot.status(), Observed::new(snapshot, sealed)?);
             tenure = groups.part(group)?.tenure();
             (HeadLine::from(status), groups.read(group, vec![read])?)
         }
+        Place::Dir(dir) if durable.is_given() => {
+            let snapshot = durable.snapshot(dir)?;
+            (HeadLine::from(snapshot.status()), snapshot.read(&[read])?.answers)
+        }
         Place::Dir(dir) => {
             let observed = Observer::open(dir)?.read(&[read])?;
+            refuse_less_than_was_lost(dir, observed.status)?;
             (HeadLine::from(observed.status), observed.value)
         }
         Place::Remote(remote) => {

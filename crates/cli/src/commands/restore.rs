@@ -11,6 +11,7 @@ use shardroot_backup::{InFlight, Moment, Place, Target};
 
 use super::backup::Pace;
 use crate::args::BackupKey;
+use crate::args::parse_in_flight;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -52,14 +53,6 @@ pub(super) struct InFlightArg {
 impl InFlightArg {
     pub fn at(&self, time: SystemTime) -> Moment {
         Moment { time, in_flight: self.in_flight }
-    }
-}
-
-pub(super) fn parse_in_flight(text: &str) -> Result<InFlight, &'static str> {
-    match text {
-        "keep" => Ok(InFlight::Keep),
-        "drop" => Ok(InFlight::Drop),
-        _ => Err("write keep or drop"),
     }
 }
 

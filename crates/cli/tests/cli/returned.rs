@@ -12,6 +12,16 @@ use tonic::transport::Endpoint;
 
 use crate::support::{Cluster, eventually, shardroot};
 
+/// Sends a commit on a stream whose flow control lets no byte of a reply through.
+pub fn commit_unanswered(addr: &str, commit: Commit) {
+    let endpoint = Endpoint::from_shared(format!("http://{addr}")).unwrap();
+    let request = pb::CommitRequest { commit: Some(commit.into()), ..Default::default() };
+    runtime::get().spawn(async move {
+        let channel = endpoint.initial_stream_window_size(0).connect_lazy();
+        StoreClient::new(channel).commit(request).await
+    });
+}
+
 #[test]
 fn followers_hide_a_saved_root_whose_reply_is_only_queued() {
     let dir = tempdir().unwrap();
@@ -27,16 +37,9 @@ fn followers_hide_a_saved_root_whose_reply_is_only_queued() {
     put();
     eventually("the first root is shown", || all_show(1));
 
-    // Its flow control lets no byte of a reply through. Followers refuse the commit.
+    // Followers refuse the commit.
     for node in &cluster.nodes {
-        let endpoint = Endpoint::from_shared(format!("http://{}", node["addr"].as_str().unwrap()));
-        let commit = Some(Commit::new().put(1, "k", "unanswered").into());
-        runtime::get().spawn(async move {
-            let channel = endpoint.unwrap().initial_stream_window_size(0).connect_lazy();
-            StoreClient::new(channel)
-                .commit(pb::CommitRequest { commit, ..Default::default() })
-                .await
-        });
+        commit_unanswered(node["addr"].as_str().unwrap(), Commit::new().put(1, "k", "unanswered"));
     }
     eventually("every copy has it", || {
         nodes().as_array().unwrap().iter().all(|node| node["seq"] == 2).then_some(())
@@ -49,4 +52,22 @@ fn followers_hide_a_saved_root_whose_reply_is_only_queued() {
 
     put();
     eventually("the next root is shown", || all_show(3));
+}
+
+#[test]
+fn a_directory_whose_last_returned_root_has_expired_is_read_with_durable() {
+    let dir = tempdir().unwrap();
+    let cluster = Cluster::start(&dir, 1, 3, &["--groups", "--shards=8", "--history=1s"]);
+    cluster.call(["put", "--group=acme", "title", "kept"]).run().success();
+    cluster.call(["put", "--group=other", "--expire-after=1s", "code", "4711"]).run().success();
+    let folder = cluster.nodes[0]["dir"].as_str().unwrap();
+    let read = |words: &str| shardroot(words.split(' ')).dir(folder).run();
+    eventually("that root is gone", || {
+        read("get --group=acme title").stderr.contains("no longer kept").then_some(())
+    });
+    for words in ["get --group=acme title", "dump --group=acme"] {
+        read(words).fails_with("--durable");
+        assert_eq!(read(&format!("{words} --durable")).success().last()["value"], "kept");
+    }
+    assert_eq!(read("get --group=other code --durable").success().last()["value"], Value::Null);
 }

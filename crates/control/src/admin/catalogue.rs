@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use shardroot_wire::pb::{ClusterMap, Description, Placement};
+use shardroot_wire::pb::cluster_client::ClusterClient;
+use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Placement};
 
 use super::create::{self, Recreation, Shards};
 use super::fleet::{self, ASKING, Fleet, Patience, Report};
+use super::health::{Problem, Severity};
 use super::judges::Judges;
+use super::number::Number;
 use super::topology::{Machine, Topology, check_partition};
 use super::{census, zones};
 use crate::generations;
@@ -103,6 +106,27 @@ async fn plan(
     // After a restore only the partitions name the catalogues that were there before.
     let known = old.map_or_else(|| Vec::from_iter(&map.placements), |old| vec![old]);
     Ok(Recreation::after(fleet, &known, &[]).of(create::plan(fleet, CATALOGUE, machines)))
+}
+
+/// The partitions whose voters the catalogue has no list of, by the word of the leader among its
+/// `reports`. If it has none, that is a problem of its own.
+pub async fn problems(fleet: &Fleet, reports: &[Report]) -> Vec<Problem> {
+    let Some((leader, _)) = fleet::leader(reports) else { return Vec::new() };
+    let request = DescribeRequest { with_lists: true, ..<_>::default() };
+    let call = |mut node: ClusterClient<_>| async move { node.describe(request).await };
+    let problem = |partition, message| Problem {
+        severity: Severity::Degraded,
+        partition: Number(partition),
+        message,
+    };
+    let why =
+        "the catalogue has no list of its voters yet, so it could not heal a lost disk by itself";
+    match fleet.call(&leader.addr, census::PATIENCE, call).await {
+        Ok(node) => node.unlisted_partitions.iter().map(|&it| problem(it, why.into())).collect(),
+        Err(status) => {
+            vec![problem(CATALOGUE, format!("its lists cannot be read: {}", status.message()))]
+        }
+    }
 }
 
 async fn await_lists(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Result<()> {

@@ -13,7 +13,7 @@ use super::create;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::off::Off;
 use super::sides::{self, Sides};
-use super::succession::{self, seq_of};
+use super::succession::{self, saved_seq_of, seq_of};
 use crate::{generations, map};
 
 pub struct Recovery {
@@ -93,22 +93,26 @@ pub async fn recover(
             seq_of(side[0])
         )
     });
+    let (from, seq, last) = (&holders[0].addr, saved_seq_of(holders[0]), seq_of(holders[0]));
+    let unsure = (last > seq).then(|| {
+        format!(
+            "\n{from} also keeps commits after seq {seq}, up to seq {last}, which it does not know to be \
+             saved. Clients may hold receipts of those numbers for other commits, which are lost."
+        )
+    });
+    let notes = String::from_iter([passed_over, unsure].into_iter().flatten());
     if let Some(flag) = args.consent.lacking(&sides.facts(holders[0])) {
-        let (from, seq) = (&holders[0].addr, seq_of(holders[0]));
         let others =
             is_parted.then(|| format!(" Of these sides only its own is kept:{}\n", sides.list()));
         bail!(
-            "{name} waits:{nodes}{}\nForcing it on from {from}, at seq {seq}, LOSES every saved commit \
+            "{name} waits:{nodes}{notes}\nForcing it on from {from}, at seq {seq}, LOSES every saved commit \
              that only the missing or emptied nodes had, and clients may have been told of those.{}If a \
              node's disk can still be read, start that node instead. Otherwise make sure that the \
              missing nodes are off, name them with --off, and run this again with {flag}",
-            passed_over.unwrap_or_default(),
             others.as_deref().unwrap_or(" ")
         );
     }
-    if let Some(loss) = passed_over {
-        tracing::warn!("{}", loss.trim_start());
-    }
+    notes.lines().skip(1).for_each(|note| tracing::warn!("{note}"));
     // The log of a node that was replaced long ago names others that were, too.
     let listed = map::placement(&map, number).into_iter().flat_map(|it| &it.hosts);
     let members = listed.chain(sides.foremost().flat_map(sides::members));

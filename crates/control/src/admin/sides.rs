@@ -11,7 +11,7 @@ use shardroot_replication::era;
 use shardroot_wire::pb::{ClusterMap, Description, Host, Placement};
 
 use super::fleet::{self, Fleet, Report};
-use super::succession::seq_of;
+use super::succession::extent;
 use crate::map;
 
 /// Asks `seeds`, and every node that one which answers has in `partition`, now or formerly. Adds their
@@ -116,7 +116,7 @@ impl<'a> Sides<'a> {
 
     /// A line for each.
     pub fn list(&self) -> String {
-        let describe = |node: &&Description| format!("{} at seq {}", node.addr, seq_of(node));
+        let describe = |node: &&Description| format!("{} {}", node.addr, extent(node));
         let sides = self.0.iter().map(|side| Vec::from_iter(side.iter().map(describe)).join(", "));
         fleet::list(&Vec::from_iter(sides))
     }
@@ -179,6 +179,15 @@ mod tests {
         let refusal = choice(&ending_in(&[HIGH, LOW, LOW - 1, 1]), None).unwrap_err().to_string();
         assert!(refusal.contains("n0 at seq 0\n"), "{refusal}");
         assert!(refusal.contains("n1 at seq 0, n2 at seq 0\n"), "{refusal}");
+    }
+
+    #[test]
+    fn a_side_is_listed_at_the_seq_that_it_knows_to_be_saved() {
+        let mut nodes = ending_in(&[HIGH]);
+        [nodes[0].head, nodes[0].last_head] =
+            [1, 6].map(|seq| Some(Head { seq, ..<_>::default() }));
+        let list = Sides::of(nodes.iter()).list();
+        assert!(list.contains("n0 at seq 1 (") && list.contains("up to seq 6"), "{list}");
     }
 
     #[test]

@@ -149,6 +149,22 @@ pub fn seq_of(node: &Description) -> u64 {
     node.last_head.as_ref().map_or(0, |head| head.seq)
 }
 
+/// The last of those that it knows its partition to have saved. Up to there, each is the very commit
+/// whose receipt has that `seq`.
+pub fn saved_seq_of(node: &Description) -> u64 {
+    node.saved_head.as_ref().or(node.head.as_ref()).map_or(0, |head| head.seq)
+}
+
+/// How far its log goes, for an operator who judges a loss by that.
+pub fn extent(node: &Description) -> String {
+    match (saved_seq_of(node), seq_of(node)) {
+        (saved, last) if last > saved => format!(
+            "at seq {saved} (its further commits, up to seq {last}, may not be those that were saved)"
+        ),
+        (_, last) => format!("at seq {last}"),
+    }
+}
+
 fn seed_seq(nodes: &[Description]) -> u64 {
     nodes.iter().flat_map(|node| node.seed).map(|seed| seed.seq).max().unwrap_or(0)
 }

@@ -174,6 +174,7 @@ fn recovery(node: &Node, inquiry: &Inquiry, survivors: &BTreeSet<NodeId>, plan: 
         Membership { short_leases: guards.awaits_leases && inquiry.are_leases_short(), ..forced };
     guards.awaits_copy &= survivors.len() == 1 && forced.seats.len() > 1;
     let lineage = Some(lineage);
+    let forced = Membership { taken_over_at: is_apart.then(|| node.saved_head()), ..forced };
     let membership =
         Membership { epoch, guards, lineage, relief: Relief::Barred, witness: None, ..forced };
     Charter { membership, term: first.term - 1, relieved: None }

@@ -52,7 +52,9 @@ impl Leader {
     }
 
     fn may_answer(&self, node: &Node) -> bool {
-        self.is_established(node) && self.roll_call.is_over(node)
+        self.is_established(node)
+            && self.roll_call.is_over(node)
+            && (node.has_lease() || !self.serving)
     }
 
     fn answer(&mut self, node: &mut Node, reads: &mut Reads, ask: Ask) {

@@ -7,6 +7,9 @@
 //! That is true of the partition and not of one node, so peers pass it on. Each gives it as a time on
 //! the receiver's own clock, counted from a reading that it got earlier, so no delay can lengthen it.
 //!
+//! A machine that is suspended does not run, so an operator may rightly have said that it is off. A
+//! node that finds that it was paused therefore gives its lease up, and takes none from before then.
+//!
 //! A partition with standbys takes short leases, so that a takeover is quick. The catalogue's list says
 //! whether a recovery may rely on that. It does so only once the long ones are over, and none is long
 //! again until the catalogue has a list that says otherwise.
@@ -31,6 +34,9 @@ pub const LEASE_WAIT: Duration = Duration::from_secs(77);
 /// The same two, with standbys.
 const SHORT_LEASE: Duration = Duration::from_secs(10);
 const SHORT_WAIT: Duration = Duration::from_secs(11);
+
+/// In election timeouts: a stall that counts as a pause, and how long a leader then waits for a lease.
+const PAUSE: u32 = 2;
 
 /// What a leader's list says of the leases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +80,35 @@ pub(crate) struct Tidings {
     until: Duration,
 }
 
+/// The times that this start has found that it had not been running.
+#[derive(Default)]
+pub(super) struct Pauses {
+    last_ended: Duration,
+    /// How far the readings in its tidings are ahead of its clock. Each pause adds more than a lease,
+    /// so a time that was counted from an earlier reading has passed.
+    lead: Duration,
+}
+
 impl Node {
+    /// It has not run for the `stall` until now.
+    pub fn drop_lease_after(&mut self, stall: Duration) {
+        if stall > PAUSE * self.config.timing.election {
+            self.config.process.drop_lease();
+            self.pauses = Pauses { last_ended: self.now, lead: self.pauses.lead + LEASE_WAIT };
+        }
+    }
+
+    /// Whether it has been paused since `time`.
+    pub fn was_paused_since(&self, time: Duration) -> bool {
+        time < self.pauses.last_ended
+    }
+
+    /// Whether it has just been paused. A leader then holds its answers back and waits for a new lease,
+    /// so that a stall of all its nodes causes no election.
+    pub fn is_waking(&self) -> bool {
+        self.was_paused_since(self.now.saturating_sub(PAUSE * self.config.timing.election))
+    }
+
     /// Whether it has a lease, or needs none.
     pub fn has_lease(&self) -> bool {
         !self.members.guards.leased
@@ -90,13 +124,15 @@ impl Node {
 
     /// No recovery had begun its wait at the time `asked`.
     pub fn renew_lease(&self, asked: Duration) {
-        self.config.process.extend_lease(asked + self.members.lease());
+        if !self.was_paused_since(asked) {
+            self.config.process.extend_lease(asked + self.members.lease());
+        }
     }
 
     pub(super) fn tidings_for(&self, to: NodeId) -> Tidings {
         let left = self.config.process.lease().checked_sub(self.now);
         let until = self.peers.get(to).and_then(|peer| peer.clock?.checked_add(left?));
-        Tidings { clock: self.now, until: until.unwrap_or_default() }
+        Tidings { clock: self.now + self.pauses.lead, until: until.unwrap_or_default() }
     }
 
     /// Takes any tidings from the present start of a peer.
@@ -107,6 +143,7 @@ impl Node {
         }
         if envelope.to_incarnation == self.incarnation && era(envelope.term) == era(self.raft.term)
         {
+            let until = until.saturating_sub(self.pauses.lead);
             self.config.process.extend_lease(until.min(self.now + LEASE));
         }
     }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use raft::{Raft, StateRole};
 use shardroot_store::env::Env;
-use shardroot_store::{ReplicaLog, Result, Store};
+use shardroot_store::{Head, ReplicaLog, Result, Store};
 
 pub(crate) use self::inbox::Inbox;
 pub(crate) use self::roster::Charter;
@@ -65,6 +65,7 @@ pub(crate) struct Node {
     pub damage: Damage,
     pub disk: Disk,
     pub warmth: Warmth,
+    pauses: lease::Pauses,
     /// Why it has stopped.
     pub failure: Option<String>,
 
@@ -112,6 +113,7 @@ impl Node {
             damage: Damage::new(stand_in),
             disk: Disk::default(),
             warmth: Warmth::default(),
+            pauses: lease::Pauses::default(),
             failure: None,
             peers: Peers::default(),
             inbox,
@@ -141,6 +143,16 @@ impl Node {
 
     pub fn last(&self) -> Position {
         Position { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    /// See [`Status::last_head`](crate::Status::last_head).
+    pub fn last_head(&self) -> Head {
+        self.raft.store().last_head().unwrap_or_else(|| self.store.head())
+    }
+
+    /// See [`Status::saved_head`](crate::Status::saved_head). A standby is sent no other commit.
+    pub fn saved_head(&self) -> Head {
+        if self.members.only_stands_by(self.me()) { self.last_head() } else { self.store.head() }
     }
 
     pub fn committed(&self) -> Position {

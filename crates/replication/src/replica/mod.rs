@@ -213,7 +213,7 @@ impl Replica {
             self.restart_if_possible(reason);
         } else {
             self.yield_to_era(self.node.config.process.era());
-            if self.leader.as_ref().is_some_and(Leader::is_serving) && !self.node.has_lease() {
+            if self.serves_without_lease() && !self.node.is_waking() {
                 tracing::warn!("its lease has ended; standing down");
                 self.stand_down(self.node.raft.term);
             }
@@ -241,7 +241,9 @@ impl Replica {
                 }
             }
             self.greet_the_silent();
-            self.node.log().commit(self.node.raft.raft_log.committed);
+            if !self.serves_without_lease() {
+                self.node.log().commit(self.node.raft.raft_log.committed);
+            }
             self.release_messages();
         }
         assert_eq!(self.leader.is_some(), self.node.leads(), "Raft and the replica lead together");
@@ -265,6 +267,10 @@ impl Replica {
         self.node.store.close()
     }
 
+    fn serves_without_lease(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_serving) && !self.node.has_lease()
+    }
+
     fn known_leader(&self) -> Option<NodeId> {
         self.follower.known_leader(&self.node)
     }
@@ -281,7 +287,7 @@ impl Replica {
     fn announce(&mut self) {
         if !self.announced.as_ref().is_some_and(|last| self.standing().is_as(last)) {
             let status = self.status();
-            self.node.outbox.push(Output::Changed(status.clone()));
+            self.node.outbox.push(Output::Changed(status.clone().into()));
             self.announced = Some(status);
         }
     }
@@ -307,6 +313,7 @@ impl Replica {
         if now > self.wake_at + heartbeat {
             let stall = now - std::mem::replace(&mut self.wake_at, now);
             let grace = now + 2 * heartbeat;
+            self.node.drop_lease_after(stall);
             self.election.wait_until(grace);
             self.leader.iter_mut().for_each(|it| it.forgive_stall(&mut self.node, stall, grace));
             self.follower.forgive_stall(now);

@@ -13,8 +13,9 @@ use prost::Message;
 use shardroot_control::voters::{check_not_abandoned, check_not_over, later, list_in};
 use shardroot_replication::{Listing, Request, VoterList};
 use shardroot_store::observer::Origin;
-use shardroot_store::{Commit, Expect};
+use shardroot_store::{Commit, Expect, ShardId, Store};
 use shardroot_wire::pb::peer_client::PeerClient;
+use shardroot_wire::pb::pool_client::PoolClient;
 use shardroot_wire::pb::{self, ClusterMap, Seat, VotersRequest};
 use shardroot_wire::{Malformed, status_of};
 use tonic::{Code, Status};
@@ -24,6 +25,7 @@ use super::map::{self, CATALOGUE};
 use super::{Shared, blocking, seat};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// The catalogue that the node in `seat` can ask. Its own nodes have none.
 pub fn find<'a>(map: &'a ClusterMap, seat: &Seat) -> Option<&'a pb::Placement> {
@@ -55,7 +57,7 @@ pub async fn ask_after(
         return Listing::Unreachable(dispute.into());
     }
     let list = offer.map(VoterList::encode).unwrap_or_default();
-    let term = offer.map_or(0, VoterList::term);
+    let (term, offer_is_list) = (offer.map_or(0, VoterList::term), offer.is_some());
     let proof = (term > 0).then_some(0);
     let offer = Some(pb::Voters { generation: seat.generation, list, challenge: 0 });
     let request = VotersRequest {
@@ -65,9 +67,11 @@ pub async fn ask_after(
         proof,
         noted_in: noted_in.map(challenge_of),
         highest: shardroot_store::Level::HIGHEST.number(),
+        passes_on: false,
     };
-    let exchange = |channel| async {
-        let (mut node, mut request) = (PeerClient::new(channel), request.clone());
+    let exchange = async |channel, passes_on| {
+        let mut node = PeerClient::new(channel);
+        let mut request = VotersRequest { passes_on, ..request.clone() };
         loop {
             let answer = node.exchange_voters(request.clone()).await?;
             let challenge = answer.get_ref().challenge;
@@ -78,9 +82,14 @@ pub async fn ask_after(
             request.proof = Some(challenge);
         }
     };
+    let hosts = find(map, seat).map_or(&[][..], |catalogue| &catalogue.hosts);
     let mut calls = FuturesUnordered::new();
-    for host in find(map, seat).map_or(&[][..], |catalogue| &catalogue.hosts) {
-        calls.push(shared.peers.call(&host.addr, CALL_TIMEOUT, exchange));
+    for (host, is_detour) in ways_to(hosts, offer_is_list) {
+        let exchange = &exchange;
+        calls.push(async move {
+            let within = await_turn(is_detour, CALL_TIMEOUT).await;
+            shared.peers.call(&host.addr, within, |channel| exchange(channel, is_detour)).await
+        });
     }
     let mut why = "see `cluster status`".to_owned();
     while let Some(answer) = calls.next().await {
@@ -95,30 +104,51 @@ pub async fn ask_after(
     Listing::Unreachable(why)
 }
 
+/// Each of `hosts`, and each again as a detour to their leader if the call `needs_leader`. The caller may
+/// reach two nodes and not the one that leads.
+pub fn ways_to(hosts: &[pb::Host], needs_leader: bool) -> Vec<(&pb::Host, bool)> {
+    let detours = hosts.iter().filter(|_| needs_leader).map(|host| (host, true));
+    hosts.iter().map(|host| (host, false)).chain(detours).collect()
+}
+
+/// Gives the leader a head start on a detour, so that it seldom gets a call twice. Gives what is then
+/// left of `patience`.
+pub async fn await_turn(is_detour: bool, patience: Duration) -> Duration {
+    if !is_detour {
+        return patience;
+    }
+    tokio::time::sleep(HEAD_START).await;
+    patience - HEAD_START
+}
+
+/// Makes a call of the catalogue's leader, for a caller that cannot reach it.
+pub async fn pass_on(shared: &Shared, call: pb::PoolCall) -> Result<pb::PoolReply, Status> {
+    let leader = other_leader(shared).ok_or_else(|| Status::unavailable("it follows nobody"))?;
+    let call = |channel| async { PoolClient::new(channel).call(call).await };
+    shared.peers.call(&leader, CALL_TIMEOUT, call).await
+}
+
+/// The node that this one follows, if they are the catalogue.
+fn other_leader(shared: &Shared) -> Option<Arc<str>> {
+    let standing = &shared.view.borrow().standing;
+    standing.leader.clone().filter(|it| standing.partition == CATALOGUE && *it != standing.addr)
+}
+
 /// The other side of [`ask`].
 pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::Voters, Status> {
-    let VotersRequest { cluster, partition, offer, proof, noted_in, .. } = request;
+    let VotersRequest { cluster, partition, offer, proof, noted_in, .. } = request.clone();
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, partition: CATALOGUE, ..seat.clone() })?;
     let offer = offer.ok_or(Malformed("a request for voters names a generation"))?;
-    if let Some(dispute) = shared.dispute() {
-        return Err(Status::failed_precondition(dispute));
-    }
-    shared.inbox()?.read_barrier().await.map_err(refusal_status)?;
-    let store = shared.view.borrow().serving().cloned();
-    let store = store.ok_or_else(|| Status::unavailable("it has stopped serving"))?;
+    let store = current_store(shared).await?;
 
     let (epoch, challenge) = (store.info().epoch, challenge_of(store.info().into()));
     if noted_in.is_some_and(|it| it != challenge) {
         return Err(Status::unavailable("the catalogue has been recovered since it took the note"));
     }
-    let (store, key) = (store.in_epoch(epoch), format!("voters/{epoch}/{partition}"));
-    let shard = partition % store.shards();
-    let (reader, wanted) = (store.clone(), key.clone());
-    let found = blocking(move || reader.get(shard, wanted)).await.map_err(status_of)?;
-    let unchanged = found.as_ref().map_or(Expect::Absent, |found| Expect::Version(found.version));
-    let held = pb::Voters::decode(found.map(|found| found.value).unwrap_or_default());
-    let held = held.map_err(|error| Status::data_loss(error.to_string()))?;
+    let store = store.in_epoch(epoch);
+    let ((shard, key), reader) = (place_of(&store, epoch, partition), store.clone());
+    let (held, unchanged) = blocking(move || held_in(&reader, epoch, partition)).await?;
 
     let latest = later(partition, &held, &offer)?;
     if *latest != held && !latest.list.is_empty() {
@@ -130,11 +160,56 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
                 return Ok(pb::Voters { challenge, ..pb::Voters::default() });
             }
         }
+        if let Some(leader) = other_leader(shared).filter(|_| request.passes_on) {
+            let request = VotersRequest { passes_on: false, ..request };
+            let call = |channel| async { PeerClient::new(channel).exchange_voters(request).await };
+            return shared.peers.call(&leader, CALL_TIMEOUT, call).await;
+        }
         let commit = Commit::new().when(shard, key.clone(), unchanged);
         let saved = store.commit_own(commit.put(shard, key, latest.encode_to_vec())).await;
         saved.map_err(|error| Status::unavailable(error.to_string()))?;
     }
     Ok(latest.clone())
+}
+
+/// The partitions that exist, and whose lists the catalogue lacks. An empty disk would stop each.
+pub async fn unlisted(shared: &Arc<Shared>) -> Result<Vec<u32>, Status> {
+    let seat = shared.seat()?;
+    seat::check(seat, &Seat { partition: CATALOGUE, ..seat.clone() })?;
+    let (store, map) = (current_store(shared).await?, shared.map.load());
+    blocking(move || {
+        let (epoch, mut unlisted) = (store.info().epoch, Vec::new());
+        for placement in map::live(&map).filter(|it| it.version > 0) {
+            let (held, _) = held_in(&store, epoch, placement.partition)?;
+            let is_lacking = held.list.is_empty() || held.generation < placement.generation;
+            unlisted.extend(is_lacking.then_some(placement.partition));
+        }
+        Ok(unlisted)
+    })
+    .await
+}
+
+/// This node's copy of the catalogue, once that has all that was saved before now.
+async fn current_store(shared: &Shared) -> Result<Store, Status> {
+    if let Some(dispute) = shared.dispute() {
+        return Err(Status::failed_precondition(dispute));
+    }
+    shared.inbox()?.read_barrier().await.map_err(refusal_status)?;
+    let store = shared.view.borrow().serving().cloned();
+    store.ok_or_else(|| Status::unavailable("it has stopped serving"))
+}
+
+fn place_of(catalogue: &Store, epoch: u64, partition: u32) -> (ShardId, String) {
+    (partition % catalogue.shards(), format!("voters/{epoch}/{partition}"))
+}
+
+/// A partition's list, and the condition that it is unchanged.
+fn held_in(catalogue: &Store, epoch: u64, partition: u32) -> Result<(pb::Voters, Expect), Status> {
+    let (shard, key) = place_of(catalogue, epoch, partition);
+    let found = catalogue.get(shard, key).map_err(status_of)?;
+    let unchanged = found.as_ref().map_or(Expect::Absent, |found| Expect::Version(found.version));
+    let held = pb::Voters::decode(found.map(|found| found.value).unwrap_or_default());
+    Ok((held.map_err(|error| Status::data_loss(error.to_string()))?, unchanged))
 }
 
 /// Tells a catalogue from those before and after it.

@@ -14,7 +14,7 @@ use shardroot_wire::{Malformed, status_of};
 use tonic::{Request, Response, Status};
 
 use super::driver::{host, member};
-use super::{Shared, blocking, founding, lone, lone_listing, map, relay, restore, seat};
+use super::{Shared, blocking, catalogue, founding, lone, lone_listing, map, relay, restore, seat};
 use crate::net::Who;
 
 /// How long a node that has just taken its seat may take to open its store.
@@ -77,6 +77,9 @@ impl Cluster for Service {
         if let Some(store) = store.filter(|_| request.get_ref().with_letters) {
             let read = move || letters_gone(|scan| Ok(store.scan(scan)?.entries));
             description.letters_gone = blocking(read).await.map_err(status_of)?;
+        }
+        if request.get_ref().with_lists {
+            description.unlisted_partitions = catalogue::unlisted(&self.0).await?;
         }
         Ok(Response::new(description))
     }
@@ -270,6 +273,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     let awaited_off = status.as_ref().map(|it| it.awaited_off.clone()).unwrap_or_default();
     let region = status.as_ref().and_then(|it| it.region.clone()).unwrap_or_default();
     let kept_in_era = status.as_ref().map_or(0, |it| it.kept_in_era);
+    let saved_head = status.as_ref().map(|it| it.saved_head.into());
+    let taken_over_at = status.as_ref().and_then(|it| it.taken_over_at).map(Into::into);
     let is_replaced = status.as_ref().is_some_and(|it| it.is_replaced);
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
@@ -313,6 +318,9 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         zone: shared.settings.zone.clone().unwrap_or_default(),
         is_off_duty: shared.is_off_duty(),
         region,
+        saved_head,
+        taken_over_at,
+        unlisted_partitions: Vec::new(),
         lag_ms: standing.lag_ms(shared.staleness()),
         sides: shared.process.sides().encode(),
         restoring,

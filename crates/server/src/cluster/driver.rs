@@ -246,7 +246,7 @@ impl Driver {
             }
             Output::AskCatalogue(question) => self.ask_catalogue(question),
             Output::Redial(peer) => self.links.redial(peer),
-            Output::Changed(status) => self.show(status),
+            Output::Changed(status) => self.show(*status),
             output => return Exit::of(output),
         }
         None

@@ -343,7 +343,7 @@ impl Shared {
             self.process.note_own_witness();
         }
         if let Some(catalogue) = catalogue::find(&map, seat) {
-            self.process.note_catalogue(catalogue.generation);
+            self.process.note_catalogue(catalogue.generation, catalogue.era);
         }
         if let Some(order) = &map.regions {
             self.process.note_regions(regions::for_replicas(order));
@@ -398,6 +398,13 @@ mod tests {
     impl Peer for Late {
         type LinkStream = BoxStream<'static, Result<pb::Envelope, Status>>;
         type FetchStream = BoxStream<'static, Result<pb::Chunk, Status>>;
+
+        async fn pass_on(
+            &self,
+            _: Request<pb::PoolCall>,
+        ) -> Result<Response<pb::PoolReply>, Status> {
+            Err(Status::unimplemented(""))
+        }
 
         async fn link(&self, _: Request<Streaming<pb::Envelope>>) -> Answers<pb::Envelope> {
             unreachable!("it is only asked for its map")

@@ -15,7 +15,7 @@ use shardroot_wire::pb::Seat;
 
 use super::driver::{Driver, member};
 use super::transfer::Line;
-use super::{Shared, blocking, gossip, level, lone, map, notes, seat};
+use super::{Shared, blocking, gossip, level, lone, lone_listing, map, notes, seat};
 
 /// The size of one request for part of an image.
 const REQUEST_BYTES: u64 = 512 << 10;
@@ -56,6 +56,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
         ended = &mut store => ended,
         never = notes::keep(shared, seat) => match never {},
         never = gossip::run(shared, seat) => match never {},
+        never = lone_listing::call_first(shared, seat) => match never {},
         never = level::keep(shared, seat) => match never {},
         never = gossip::seek_witness(shared, seat) => match never {},
     }

@@ -2,24 +2,28 @@
 //!
 //! Its disk may be from before it grew. So it lists itself while it serves, and starts only if that list
 //! still stands. A catalogue with no list proves nothing, since it may have been made again.
-//! With no catalogue, it can only notice that its directory is not the one that it last served in.
+//! With no catalogue in its map, it first gives one that was added since a moment to call. After that it
+//! can only notice that its directory is not the one that it last served in.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shardroot_replication::{Listing, VoterList, how_to_confirm};
 use shardroot_wire::pb::Seat;
 use tokio::sync::{SetOnce, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use super::driver::member;
-use super::{Shared, catalogue, lone, map, notes, seat};
+use super::{Shared, catalogue, gossip, lone, map, notes, seat};
 
 /// How long to wait before asking again, after no answer and after a list was taken.
 const RETRY: Duration = Duration::from_millis(250);
 const REFRESH: Duration = Duration::from_secs(10);
+/// How long a node that knows of no catalogue listens for one as it starts.
+const LISTENING: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct LoneListing {
@@ -27,8 +31,8 @@ pub struct LoneListing {
     pub is_new: SetOnce<()>,
     /// Ends the wait at its start.
     confirm: Mutex<Option<oneshot::Sender<()>>>,
-    /// The generation of the last catalogue that had its list.
-    listed_in: Mutex<Option<u64>>,
+    /// The generation and era of the last catalogue that had its list.
+    listed_in: Mutex<Option<(u64, u64)>>,
 }
 
 impl LoneListing {
@@ -59,7 +63,7 @@ pub async fn check(shared: &Arc<Shared>, seat: &Seat, is_sure: bool) -> Result<(
     let Some(catalogue) = catalogue::find(&map, seat) else { return Ok(()) };
     match notes::ask_voters(shared, &map, seat, is_sure.then_some(&own)).await {
         Listing::Listed(list) if list == own => {
-            *shared.lone_listing.listed_in.lock() = Some(catalogue.generation);
+            *shared.lone_listing.listed_in.lock() = Some((catalogue.generation, catalogue.era));
             Ok(())
         }
         Listing::Listed(_) => Err(Doubt::Outgrown(lone::outgrown(seat))),
@@ -77,6 +81,7 @@ pub async fn await_leave(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String
     let (confirm, mut confirmed) = oneshot::channel();
     *shared.lone_listing.confirm.lock() = Some(confirm);
     let mut shown = String::new();
+    listen(shared, seat).await;
     loop {
         let is_new = shared.lone_listing.is_new.initialized();
         let map = shared.map.load();
@@ -109,7 +114,46 @@ pub async fn await_leave(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String
     }
 }
 
-/// Ends that wait, unless the map shows a growth. False if the node is not in it.
+/// Gives a catalogue or a peer that this disk has never heard of the time to [call](call_first).
+async fn listen(shared: &Arc<Shared>, seat: &Seat) {
+    let hear = async {
+        while let map = shared.map.load()
+            && catalogue::find(&map, seat).is_none()
+        {
+            shared.show_closed("it is starting, and listens for news of its cluster".into());
+            greet_first(shared, seat).await;
+            sleep(RETRY / 2).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = shared.lone_listing.is_new.wait() => {}
+        _ = timeout(LISTENING, hear) => {}
+    }
+}
+
+/// On a node of the catalogue: keeps the first partition told, while any partition is a lone node. Every
+/// map names that one, however old it is, so a lone node that starts hears the news there.
+pub async fn call_first(shared: &Arc<Shared>, seat: &Seat) -> ! {
+    if seat.partition != map::CATALOGUE {
+        std::future::pending().await
+    }
+    loop {
+        if map::live(&shared.map.load()).any(|it| it.hosts.len() == 1) {
+            greet_first(shared, seat).await;
+        }
+        sleep(LISTENING / 4).await;
+    }
+}
+
+async fn greet_first(shared: &Arc<Shared>, seat: &Seat) {
+    let hosts = map::live(&shared.map.load()).next().map(|it| it.hosts.clone()).unwrap_or_default();
+    let others = hosts.iter().filter(|host| host.id != seat.id);
+    let calls = others.map(|host| gossip::exchange(shared, seat, &host.addr));
+    timeout(LISTENING / 2, join_all(calls)).await.ok();
+}
+
+/// Ends the wait for leave, unless the map shows a growth. False if the node is not in it.
 pub fn confirm(shared: &Shared, seat: &Seat) -> Result<bool, Doubt> {
     let mut waiting = shared.lone_listing.confirm.lock();
     if waiting.as_ref().is_some_and(|wait| !wait.is_closed()) {
@@ -135,7 +179,7 @@ pub async fn keep(shared: &Arc<Shared>, seat: &Seat, serves: bool) -> String {
 /// On a lone node that serves: why the catalogue is not known to have its list.
 pub fn unlisted(shared: &Shared) -> Option<String> {
     let seat = shared.lone_store().and(shared.seat.get())?;
-    let generation = catalogue::find(&shared.map.load(), seat)?.generation;
-    let is_listed = *shared.lone_listing.listed_in.lock() == Some(generation);
+    let present = catalogue::find(&shared.map.load(), seat).map(|it| (it.generation, it.era))?;
+    let is_listed = *shared.lone_listing.listed_in.lock() == Some(present);
     (!is_listed).then(|| "the catalogue has not answered".into())
 }

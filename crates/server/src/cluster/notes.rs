@@ -20,6 +20,7 @@ use shardroot_groups::{CATALOGUE, Fault, Result, records};
 use shardroot_replication::{Listing, Milestone, VoterList, era};
 use shardroot_store::observer::Origin;
 use shardroot_store::{Level, Seq, Store};
+use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, Seat, pool_client::PoolClient};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -315,10 +316,17 @@ impl Witness for Other<'_> {
             caller: Some(caller),
             highest: Level::HIGHEST.number(),
         };
-        let ask = |channel| async { PoolClient::new(channel).call(request.clone()).await };
         let mut calls = FuturesUnordered::new();
-        for host in &placement.hosts {
-            calls.push(shared.peers.call(&host.addr, patience(witness), ask));
+        for (host, is_detour) in catalogue::ways_to(&placement.hosts, witness == CATALOGUE) {
+            let request = request.clone();
+            let ask = async move |channel| match is_detour {
+                true => PeerClient::new(channel).pass_on(request).await,
+                false => PoolClient::new(channel).call(request).await,
+            };
+            calls.push(async move {
+                let within = catalogue::await_turn(is_detour, patience(witness)).await;
+                shared.peers.call(&host.addr, within, ask).await
+            });
         }
         while let Some(answer) = calls.next().await {
             match answer {

@@ -71,6 +71,13 @@ impl Peer for Service {
         catalogue::answer(&self.0, request).await.map(Response::new)
     }
 
+    async fn pass_on(
+        &self,
+        request: Request<pb::PoolCall>,
+    ) -> Result<Response<pb::PoolReply>, Status> {
+        catalogue::pass_on(&self.0, request.into_inner()).await.map(Response::new)
+    }
+
     async fn gossip(
         &self,
         request: Request<pb::GossipRequest>,

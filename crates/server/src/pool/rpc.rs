@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::stream::Empty;
 use shardroot_groups::fleet::{Call, Reply};
-use shardroot_groups::notes::is_note;
+use shardroot_groups::notes::{is_note, reads_notes};
 use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
 use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
 use shardroot_store::Level;
@@ -230,11 +230,14 @@ impl Groups for Rpc {
 #[tonic::async_trait]
 impl Pool for Rpc {
     async fn call(&self, request: Request<pb::PoolCall>) -> Result<Response<pb::PoolReply>> {
-        let level = self.0.replica.store().map_or(Level::LOWEST, |store| store.levels().level);
-        releases::check(request.get_ref().highest, level)?;
+        releases::check(request.get_ref().highest, Level::LOWEST)?;
         self.0.check_caller(request.get_ref())?;
-        let pb::PoolCall { header, call, caller, .. } = request.into_inner();
+        let pb::PoolCall { header, call, caller, highest, .. } = request.into_inner();
         let call: Call = records::decode(&call).map_err(status_of)?;
+        // Machines that have gone back to snapshots run the last release, and only their note stops them.
+        if let Some(store) = self.0.replica.store().filter(|_| !reads_notes(&call.ask)) {
+            releases::check(highest, store.levels().level)?;
+        }
         let witness = caller.map(|it| it.partition).filter(|_| call.ask.is_delivery());
         let is_note = is_note(&call.ask);
         let answer = self.0.answer_call(&header.unwrap_or_default(), call).await?;

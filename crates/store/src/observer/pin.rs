@@ -132,8 +132,8 @@ pub(super) fn not_kept() -> Error {
     Error::Unavailable(
         "the directory is stale, and the last root that a commit returned is no longer kept: later \
          commits had no caller, and deleted what it held, as an expiry does, or its room was needed. \
-         Send its node any commit, even an empty one, as --addr beside --dir does. Or use `backup \
-         --durable`"
+         Send its node any commit, even an empty one, as --addr beside --dir does. Or give `get`, \
+         `scan`, `dump` or `backup` --durable"
             .into(),
     )
 }

@@ -68,14 +68,30 @@ impl Snapshot {
         look_again(files, || {
             unattended()?;
             let (pin, mut view) = Self::pin_checkpoint(&context)?;
-            let mut layout = Layout::at(files, view.base.manifest.clone(), view.catalog.clone());
-            layout.read_to_end()?;
+            let layout = Self::whole_log(&context, &view)?;
             let head = layout.last().head;
             view.advance(head)?;
             unattended()?;
             let stale = (!is_final(&layout)).then_some(Stale::NoNode);
             Self::new(pin, Arc::new(view), Status { head, stale })
         })
+    }
+
+    /// The `seq` that [`durable`](Self::durable) would have, even while a node has the directory open.
+    /// That node may yet undo the last commits.
+    pub fn logged_seq(env: Env, options: ObserverOptions) -> Result<crate::Seq> {
+        let context = Context::new(env, &options);
+        look_again(&context.files, || {
+            let (_pin, view) = Self::pin_checkpoint(&context)?;
+            Ok(Self::whole_log(&context, &view)?.last().head.seq)
+        })
+    }
+
+    fn whole_log(context: &Context, view: &View) -> Result<Layout> {
+        let mut layout =
+            Layout::at(&context.files, view.base.manifest.clone(), view.catalog.clone());
+        layout.read_to_end()?;
+        Ok(layout)
     }
 
     /// The root of the newest checkpoint. It reads none of the commit log, and so counts as stale.

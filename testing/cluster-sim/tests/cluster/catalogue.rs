@@ -218,3 +218,15 @@ fn the_voter_that_can_win_asks_to_be_confirmed_though_a_demoted_one_has_more() {
     confirm(&mut cluster, voter, "is empty or damaged");
     cluster.finish();
 }
+
+#[test]
+fn a_leader_lists_its_voters_as_soon_as_it_hears_that_the_catalogue_was_recovered() {
+    let (mut cluster, [leader, ..]) = loaded(12);
+    // The next regular offer is then ten seconds away.
+    for _ in 0..2 {
+        cluster.wait_for("a list", |it| is_listed(it, leader));
+        catalogue(&mut cluster).list = None;
+    }
+    cluster.nodes[leader].config.process.note_catalogue(0, 7);
+    assert!(cluster.run_until(ms(500), |it| is_listed(it, leader)));
+}

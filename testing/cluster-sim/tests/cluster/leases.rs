@@ -1,5 +1,7 @@
 //! Nodes that are only cut off stop before a forced recovery serves.
 
+use std::sync::mpsc::channel;
+
 use shardroot_cluster_sim::{Catalogue, Cluster, ms};
 use shardroot_replication::{Fetcher, Input, LEASE_WAIT, Request, Role};
 use shardroot_store::Commit;
@@ -168,4 +170,40 @@ fn a_partition_with_no_catalogue_regains_its_copies_after_it_has_accepted_one() 
     [1, 2].into_iter().for_each(|node| cluster.make_spare(node));
     [1, 2].into_iter().for_each(|node| cluster.start(node));
     cluster.await_health();
+}
+
+#[test]
+fn a_survivor_that_was_paused_and_called_off_saves_nothing_as_it_wakes() {
+    let (mut cluster, others, survivor) = split(9);
+    others.into_iter().for_each(|node| cluster.kill(node));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
+    cluster.run_for(ms(1000));
+    let (store, (done, saved)) = (cluster.nodes[survivor].store().unwrap().clone(), channel());
+    cluster.pause(survivor);
+    cluster.run_for(ms(5000));
+    cluster.network.cuts.insert((survivor, Catalogue::PLACE));
+    store.submit(Commit::new().put(0, "late", "v"), move |it| _ = done.send(it.is_ok()));
+    cluster.resume(survivor);
+    cluster.run_for(ms(5000));
+    assert_ne!(saved.try_recv(), Ok(true));
+    assert!(cluster.ask(survivor, Input::Read).is_err());
+    cluster.network.heal();
+    assert!(cluster.run_until(ms(5000), |it| leads(it, survivor)), "nobody went on without it");
+}
+
+#[test]
+fn two_voters_that_wake_together_give_each_other_no_lease_but_one_that_ran_does() {
+    for are_both_paused in [true, false] {
+        let (mut cluster, old, _) = split(10);
+        let paused = &old[..1 + usize::from(are_both_paused)];
+        // Tidings are then on their way as both stop.
+        cluster.network.distance = ms(100);
+        cluster.run_for(ms(1000));
+        paused.iter().for_each(|&node| cluster.pause(node));
+        cluster.run_for(ms(2000));
+        cluster.network.distance = ms(0);
+        paused.iter().for_each(|&node| cluster.resume(node));
+        cluster.run_for(ms(5000));
+        assert_eq!(old.iter().any(|&node| leads(&cluster, node)), !are_both_paused);
+    }
 }

@@ -298,3 +298,15 @@ fn nor_for_five_minutes_to_one_that_was_sick_as_a_leader() {
     assert!(!cluster.run_until(ms(295_000), |it| it.leader() == Some(home)));
     cluster.wait_for("its return", |it| it.leader() == Some(home));
 }
+
+#[test]
+fn a_leader_that_takes_no_connection_gives_way_to_its_callers_complaints() {
+    let mut cluster = Cluster::created(0);
+    let leader = cluster.await_health();
+    cluster.network.walled.insert(leader);
+    for _ in 0..20 {
+        cluster.deliver((leader + 1) % 3, Input::Complaint(leader.to_string()));
+        cluster.run_for(ms(250));
+    }
+    assert!(cluster.leader().is_some_and(|it| it != leader));
+}

@@ -175,3 +175,19 @@ fn standbys_that_are_dropped_learn_of_it_and_need_not_answer() {
     assert_eq!(cluster.status().unwrap().region, None);
     cluster.finish();
 }
+
+#[test]
+fn a_standby_stays_until_its_successor_keeps_pace_or_it_is_away() {
+    let mut cluster = Cluster::created(12);
+    let [old, dying, _] = cluster.add_standbys();
+    let new = [old, dying].map(|it| crate::replacements::begin_to_replace(&mut cluster, it));
+    cluster.network.west.extend(new);
+    cluster.run_for(ms(20_000));
+    assert!([old, dying].iter().all(|node| cluster.member_nodes().contains(node)));
+    cluster.kill(dying);
+    cluster.wait_for("the dead one's removal", |it| !it.member_nodes().contains(&dying));
+    assert!(cluster.member_nodes().contains(&old));
+    new.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait_for("the other's", |it| !it.member_nodes().contains(&old));
+    cluster.finish();
+}

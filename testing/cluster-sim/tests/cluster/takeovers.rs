@@ -2,6 +2,7 @@
 
 use shardroot_cluster_sim::{Catalogue, Cluster, ms};
 use shardroot_replication::{Input, LEASE_WAIT, Request, Role};
+use shardroot_store::Commit;
 
 /// An idle partition that has had its standbys for long enough, its leader, and those.
 fn settled(seed: u64) -> (Cluster, usize, [usize; 3]) {
@@ -101,4 +102,24 @@ fn the_lease_is_short_only_while_there_are_standbys() {
     cluster.await_health();
     cluster.run_for(ms(3000));
     assert!(outlasts(&mut cluster, leader, ms(60_000)));
+}
+
+#[test]
+fn standbys_that_are_being_replaced_take_over_and_all_know_from_which_commit() {
+    let (mut cluster, leader, west) = settled(11);
+    cluster.nodes[leader].store().unwrap().submit(Commit::new().put(0, "k", "v"), drop);
+    for old in west {
+        crate::replacements::begin_to_replace(&mut cluster, old);
+    }
+    cluster.run_for(ms(8000));
+    let head = cluster.nodes[leader].store().unwrap().head();
+    lose_home(&mut cluster);
+    assert_eq!(cluster.request(west[0], Request::TakeOver), Ok(()));
+    assert!(cluster.run_until(ms(13_000), |it| any_leads(it, west)));
+    cluster.kill(west[1]);
+    cluster.start(west[1]);
+    cluster.run_for(ms(1000));
+    for node in west {
+        assert_eq!(cluster.nodes[node].status().unwrap().taken_over_at, Some(head));
+    }
 }

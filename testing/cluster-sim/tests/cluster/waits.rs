@@ -188,6 +188,8 @@ impl Host for Counting {
         let status = Status {
             stands_by: false,
             region: None,
+            saved_head: Default::default(),
+            taken_over_at: None,
             awaited_off: Vec::new(),
             levels: Default::default(),
             awaits_copy: false,

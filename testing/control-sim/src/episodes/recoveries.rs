@@ -41,17 +41,10 @@ impl Storm {
         let off = if off.is_empty() { String::new() } else { format!("--off {}", addrs(off)) };
         let is_one_copy = chance(0.3);
         let flags = format!("{off} {}", if is_one_copy { "--one-copy" } else { "" });
-        // Its last entries may be ones that the others have replaced.
-        let saved = self.status().seq_of(partition, survivor).unwrap_or(0);
         if let Some(seq) =
             self.force_recover(partition, &flags, survivor).filter(|_| partition != CATALOGUE)
         {
-            self.give_up(
-                Some(partition),
-                if revives { 0 } else { seq.min(saved) },
-                Duration::ZERO,
-                revives,
-            );
+            self.give_up(Some(partition), if revives { 0 } else { seq }, Duration::ZERO, revives);
             if !is_one_copy && !revives && chance(0.5) {
                 self.stay_on_one_copy(partition, survivor, &off);
             }

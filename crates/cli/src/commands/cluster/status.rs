@@ -5,7 +5,7 @@ use serde::Serialize;
 use shardroot_control::admin::fleet::Report;
 use shardroot_control::admin::health::{self, Problem, Severity};
 use shardroot_control::admin::number;
-use shardroot_control::admin::{census, controller, regions, upgrade};
+use shardroot_control::admin::{catalogue, census, controller, regions, upgrade};
 use shardroot_control::map::{self, CATALOGUE};
 use shardroot_wire::pb::{MoveSummary, Overview, Retiring, Spare};
 
@@ -125,6 +125,9 @@ async fn gather(args: &Args) -> Result<Status> {
             regions::problem(&whole, placement, &reports).inspect(|_| can_take_over = false),
         );
         problems.extend(health::problems(placement, &reports));
+        if placement.partition == CATALOGUE {
+            problems.extend(catalogue::problems(&fleet, &reports).await);
+        }
         problems
             .extend(health::lack_of_backups(placement, &reports).filter(|_| !args.backups_by_hand));
         let nodes = reports.into_iter().map(Node::from).collect();

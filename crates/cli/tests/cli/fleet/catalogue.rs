@@ -3,12 +3,16 @@
 use std::fs;
 
 use serde_json::Value;
+use shardroot_groups::fleet::{self, Ask};
+use shardroot_groups::records;
 use shardroot_server::cluster::seat_of;
+use shardroot_store::{DEEDS_SHARD, Read};
 use shardroot_wire::pb;
 
 use super::backups::{put_and_back_up, scheduled};
 use super::growth::add_replicas;
 use super::rig::{CATALOGUE, Rig, copy_dir, faults, reports};
+use super::slips::ask;
 use crate::support::{Call, Cluster, Signal, eventually, shardroot};
 
 /// A restart of all that comes with a lost disk.
@@ -273,7 +277,9 @@ fn the_catalogue_takes_a_first_list_only_from_one_that_has_led_since_it_asked() 
     let cluster = seat_of(&rig.path(0)).unwrap().cluster;
     let exchange = |partition, offer: &pb::Voters, proof| {
         let (cluster, offer, proof) = (cluster.clone(), Some(offer.clone()), Some(proof));
-        let request = pb::VotersRequest { cluster, partition, offer, proof, ..<_>::default() };
+        let highest = shardroot_store::Level::HIGHEST.number();
+        let request =
+            pb::VotersRequest { cluster, partition, offer, proof, highest, ..<_>::default() };
         let ask = |machine| {
             shardroot_server::runtime().unwrap().block_on(async {
                 let channel = shardroot_wire::dial(&rig.addr(machine), None).unwrap();
@@ -368,4 +374,83 @@ fn its_second_dead_node_is_removed_only_once_the_first_is_called_off() {
     rig.status_when("it asks too", |it| reports(it, &word));
     replace(&rig, CATALOGUE[1], 4).args(["--off", &rig.addr(CATALOGUE[0])]).run().success();
     rig.healthy();
+}
+
+#[test]
+fn the_check_fails_while_a_recovered_catalogue_lacks_a_partition_s_list() {
+    let mut rig = Rig::three(&[]);
+    rig.add_catalogue();
+    (0..3).for_each(|machine| rig.kill(machine));
+    CATALOGUE[1..].iter().for_each(|&machine| rig.destroy(machine));
+    let force = ["cluster", "force-recover", "--partition=catalogue", "--accept-data-loss"];
+    eventually("the recovery", || rig.call(&force).run().status.success().then_some(()));
+    rig.start_all([CATALOGUE[1], CATALOGUE[2]]);
+    let status = rig.status_when("it is named", |it| reports(it, "no list of its voters"));
+    let is_it = |it: &&Value| it["message"].to_string().contains("no list of its voters");
+    assert_eq!(faults(&status).into_iter().find(is_it).unwrap()["severity"], "degraded");
+    rig.start_all(0..3);
+    rig.healthy();
+    lose_power_and_a_disk(&mut rig, [0, 1, 2]);
+    rig.healthy();
+}
+
+#[test]
+fn a_lone_disk_from_before_the_catalogue_hears_of_it_before_it_serves() {
+    let mut rig = Rig::blank(1, &["--shards=8"]);
+    rig.init(1, 1).run().success();
+    rig.kill(0);
+    // Only the map goes back, in place, so the directory does not pass for a copy.
+    let maps = ["map", "map.spare"].map(|name| rig.path(0).join(name));
+    let old = maps.each_ref().map(|file| fs::read(file).unwrap());
+    rig.start(0);
+    rig.add_catalogue();
+    rig.kill(0);
+    maps.iter().zip(old).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    // The node left can tell it, but has no quorum to give it leave.
+    CATALOGUE[1..].iter().for_each(|&machine| rig.kill(machine));
+    rig.start(0);
+    eventually("it waits for leave", || {
+        let node = ask(&rig, 0, async |mut it| it.describe(pb::DescribeRequest::default()).await);
+        let node = node.ok()?.into_inner();
+        assert_ne!(node.role(), pb::Role::Leader);
+        node.detail.contains("the catalogue does not answer").then_some(())
+    });
+}
+
+#[test]
+fn a_follower_of_the_catalogue_passes_on_what_only_its_leader_can_answer() {
+    let mut rig = Rig::three(&[]);
+    rig.add_catalogue();
+    let cluster = seat_of(&rig.path(0)).unwrap().cluster;
+    let runtime = shardroot_server::runtime().unwrap();
+    let _entered = runtime.enter();
+    let highest = shardroot_store::Level::HIGHEST.number();
+    let read_note = Ask::Read(vec![Read::Get { shard: DEEDS_SHARD, key: "note/0/".into() }]);
+    let note = pb::PoolCall {
+        header: Some(pb::Header {
+            partition: Some(u32::MAX),
+            generation: seat_of(&rig.path(CATALOGUE[0])).unwrap().generation,
+            ..<_>::default()
+        }),
+        cluster: cluster.as_ref().unwrap().nonce,
+        call: records::encode(&fleet::Call { origin: None, ask: read_note }),
+        caller: Some(pb::PoolCaller { partition: 0, generation: u64::MAX, era: u64::MAX }),
+        // Machines that have gone back to snapshots run the last release, and must hear their note.
+        highest: shardroot_store::Level::LOWEST.number(),
+    };
+    let mut passed_on = 0;
+    for (unlisted, machine) in (7..).zip(CATALOGUE) {
+        let channel = shardroot_wire::dial(&rig.addr(machine), None).unwrap();
+        let mut node = pb::peer_client::PeerClient::new(channel);
+        let mut exchange = |partition, offer: &pb::Voters| {
+            let (cluster, offer) = (cluster.clone(), Some(offer.clone()));
+            let usual = pb::VotersRequest { highest, passes_on: true, ..<_>::default() };
+            let request = pb::VotersRequest { cluster, partition, offer, ..usual };
+            eventually("an answer", || runtime.block_on(node.exchange_voters(request.clone())).ok())
+        };
+        let list = exchange(0, &pb::Voters::default()).into_inner();
+        assert_eq!(exchange(unlisted, &list).into_inner(), list);
+        passed_on += usize::from(runtime.block_on(node.pass_on(note.clone())).is_ok());
+    }
+    assert!(passed_on > 0);
 }

@@ -2,7 +2,10 @@
 
 use std::io::Write;
 
+use shardroot_store::Commit;
+
 use super::rig::{Rig, reports};
+use crate::returned::commit_unanswered;
 use crate::support::{Signal, eventually, shardroot, signal};
 
 #[test]
@@ -73,7 +76,10 @@ fn a_token_does_not_accept_the_loss_of_a_node_that_has_gone_since() {
     let force = ["cluster", "force-recover", "--partition=0"];
     let consent = eventually("both answer", || {
         let ran = rig.call_at(behind, &force).run();
-        ran.stderr.contains(&format!("from {}, at seq 1", rig.addr(ahead))).then(|| ran.consent())
+        // After a crash it may not know that its last commit was saved.
+        let has_it = ["at seq 1, LOSES", "up to seq 1,"].iter().any(|it| ran.stderr.contains(it));
+        (has_it && ran.stderr.contains(&format!("from {},", rig.addr(ahead))))
+            .then(|| ran.consent())
     });
     rig.kill(ahead);
     rig.call(&force).args([&consent]).run().fails_with("not the loss that you accepted");
@@ -120,4 +126,43 @@ fn a_forced_recovery_refuses_clients_and_cursors_that_saw_what_it_lost() {
     let watch = ["watch", "--no-follow", "--from", &cursor];
     rig.call(&watch).run().fails_with("another epoch");
     shardroot(watch).dir(rig.path(survivor)).run().fails_with("another epoch");
+}
+
+#[test]
+fn a_lost_node_s_directory_is_never_read_short_of_its_last_saved_commit() {
+    let mut rig = Rig::three(&[]);
+    let [lost, also_lost, survivor] = rig.roles();
+    let are_at = |rig: &Rig, seq: u64, count| {
+        rig.status_when("they have the commit", |it| {
+            let nodes = it["partitions"][0]["nodes"].as_array().unwrap().iter();
+            nodes.filter(|node| node["seq"] == seq).count() == count
+        })
+    };
+    rig.put(lost, 0, "kept").run().success();
+    are_at(&rig, 1, 3);
+    rig.kill(survivor);
+    // A crash loses the word that a root was returned. Here no such word is ever written.
+    for machine in [lost, also_lost] {
+        commit_unanswered(&rig.addr(machine), Commit::new().put(1, "k", "last"));
+    }
+    are_at(&rig, 2, 2);
+    [lost, also_lost].into_iter().for_each(|machine| rig.kill(machine));
+    rig.start(survivor);
+    let force = ["cluster", "force-recover", "--partition=0", "--accept-data-loss", "--one-copy"];
+    rig.call(&force).run().success();
+    rig.start(lost);
+    rig.status_when("it says what to do", |it| reports(it, "--durable --in-flight keep"));
+
+    let dir = rig.path(lost);
+    let read = |words: &str| shardroot(words.split(' ')).dir(&dir).run();
+    eventually("it has noted the recovery", || {
+        read("get --shard=1 k").stderr.contains("add --durable").then_some(())
+    });
+    assert!(!read("dump --durable").stdout.contains("kept"));
+    rig.kill(lost);
+    read("dump --allow-stale").fails_with("add --durable");
+    for words in ["dump", "get --shard=1 k"] {
+        let line = read(&format!("{words} --durable --in-flight=keep")).success().last();
+        assert_eq!(line["value"], "last");
+    }
 }

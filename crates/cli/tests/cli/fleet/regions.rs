@@ -213,8 +213,9 @@ fn a_takeover_keeps_what_it_prints_and_is_not_undone() {
     let again = eventually("a rerun", || {
         Some(switch(&rig, &["--to=west"])).filter(|ran| ran.status.success())
     });
-    let line = &again.lines()[number];
-    assert_eq!((&line["how"], &line["seq"]), (&json!("forced"), &Value::Null));
+    let mut line = line.clone();
+    line["complete_until"] = Value::Null;
+    assert_eq!(again.lines()[number], line);
     switch(&rig, &["--to=home", "--accept-data-loss"]).fails_with("nothing was changed");
 }
 

@@ -7,7 +7,7 @@ use shardroot_replication::era;
 use shardroot_wire::parse_root;
 use shardroot_wire::pb::{ClusterMap, Description, Placement, Regions};
 
-use super::takeover::{self, Kept};
+use super::takeover::{self, Complete};
 use super::{WAY_ACROSS, created, for_all, is_wholly_active, remind};
 use crate::admin::census;
 use crate::admin::consent::Consent;
@@ -27,7 +27,7 @@ pub struct Switch {
 pub struct Switched {
     pub partition: u32,
     pub how: &'static str,
-    /// Of a partition that an earlier run has forced, nothing is known.
+    /// Only a takeover records what it went on from, and none by release 0.6.0.
     pub seq: Option<u64>,
     #[serde(flatten)]
     forced: Option<Forced>,
@@ -83,16 +83,15 @@ pub async fn switch(
         if let Some(why) = objection(survey) {
             bail!(named(&survey.0, why));
         }
-        let (placement, kept) = match leaderless(&survey) {
+        let (placement, complete) = match leaderless(&survey) {
             true => takeover::revive(fleet, &ordered, survey, args)
                 .await
                 .with_context(|| map::name(survey.0.partition))?,
             false => (survey.0.clone(), None),
         };
-        let switched = match kept {
-            Some(kept) => Switched::forced(placement.partition, kept),
-            None => await_swaps(fleet, &ordered, &placement, args).await?,
-        };
+        let eras = survey.1.iter().flat_map(|it| &it.answer).map(|node| era(node.last_term));
+        let before = (eras.max().unwrap_or(0), complete);
+        let switched = await_end(fleet, &ordered, &placement, before, args).await?;
         bar.add(1, 0);
         Ok((placement, switched))
     };
@@ -123,16 +122,14 @@ pub async fn switch(
 }
 
 impl Switched {
-    fn forced(partition: u32, Kept { head, complete_until }: Kept) -> Self {
-        let root = parse_root(&head.root).ok().map(|root| root.to_string());
-        let complete_until =
-            complete_until.map(|it| humantime::format_rfc3339_millis(it).to_string());
-        Self {
-            partition,
-            how: "forced",
-            seq: Some(head.seq),
-            forced: Some(Forced { root, complete_until }),
-        }
+    /// `complete` says nothing of a recovery that went on from another log.
+    fn forced(partition: u32, leader: &Description, complete: Option<&Complete>) -> Self {
+        let head = leader.taken_over_at.as_ref();
+        let root = head.and_then(|it| parse_root(&it.root).ok()).map(|root| root.to_string());
+        let until = complete.filter(|it| Some(&it.head) == head).map(|it| it.until);
+        let complete_until = until.map(|it| humantime::format_rfc3339_millis(it).to_string());
+        let forced = Some(Forced { root, complete_until });
+        Self { partition, how: "forced", seq: head.map(|it| it.seq), forced }
     }
 }
 
@@ -172,33 +169,56 @@ fn objection(
     (needs_all && is_new).then(|| format!("{addr} does not keep up: bring it back, or replace it"))
 }
 
-async fn await_swaps(
+/// Waits until a partition serves in the new region, and says by its leader's word how it got there.
+/// It was in `first_era` as this command began.
+async fn await_end(
     fleet: &Fleet,
     map: &ClusterMap,
     placement: &Placement,
+    (first_era, complete): (u64, Option<Complete>),
     args: &Switch,
 ) -> Result<Switched> {
     let check = async |reports: &[Report]| {
         let Some((leader, node)) = fleet::leader(reports) else {
             return Ok(Err("it has no leader".to_owned()));
         };
+        let (partition, has_crossed) = (placement.partition, is_wholly_active(map, node));
+        // Its present `seq` may lie above those of commits that were lost.
+        let forced = (era(node.term) > if has_crossed { 0 } else { first_era })
+            .then(|| Switched::forced(partition, node, complete.as_ref()));
         let runs = |host| reports.iter().any(|it| Some(&it.host) == host && it.answer.is_ok());
         let mut active = node.members.iter().filter(|member| !member.standby && !member.leaving);
-        let is_done = (node.region == args.to || is_wholly_active(map, node))
+        let is_swapped = node.region == args.to
             && !node.changing
             && active.clone().any(|member| member.host.as_ref() == Some(leader))
             && active.all(|member| member.voter || !runs(member.host.as_ref()));
-        if !is_done {
+        if !has_crossed && !is_swapped {
             remind(fleet, map, leader).await?;
             return Ok(Err(format!("not all of its nodes in {} vote", args.to)));
         }
-        let partition = placement.partition;
-        // Its present `seq` lies above those of the commits that were lost.
-        if node.region.is_empty() && era(node.term) > 0 {
-            let forced = Some(Forced { root: None, complete_until: None });
-            return Ok(Ok(Switched { partition, how: "forced", seq: None, forced }));
-        }
-        Ok(Ok(Switched { partition, how: "swapped", seq: Some(seq_of(node)), forced: None }))
+        let seq = Some(seq_of(node));
+        Ok(Ok(forced.unwrap_or(Switched { partition, how: "swapped", seq, forced: None })))
     };
     fleet.until(placement, args.patience, check).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use shardroot_wire::pb::Head;
+
+    use super::*;
+
+    #[test]
+    fn a_takeover_prints_only_what_its_partition_says_that_it_went_on_from() {
+        let [kept, asked] = [3, 4].map(|seq| Head { seq, ..Head::default() });
+        let leader = Description { taken_over_at: Some(kept.clone()), ..<_>::default() };
+        let printed = |head| {
+            let complete = Complete { head, until: SystemTime::UNIX_EPOCH };
+            let line = Switched::forced(0, &leader, Some(&complete));
+            (line.seq, line.forced.unwrap().complete_until.is_some())
+        };
+        assert_eq!([kept.clone(), asked].map(printed), [(Some(3), true), (Some(3), false)]);
+    }
 }

@@ -3,15 +3,15 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use shardroot_replication::{ENOUGH_STANDBYS, LEASE_WAIT, era};
+use shardroot_replication::{ENOUGH_STANDBYS, LEASE_WAIT};
 use shardroot_wire::pb::{ClusterMap, Description, ForceRecoverRequest, Head, Placement};
 use tonic::Code;
 
 use super::is_wholly_active;
 use super::switch::Switch;
-use crate::admin::fleet::{self, ACTING, Fleet, Report};
+use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Report};
 use crate::admin::span::Span;
-use crate::admin::succession::seq_of;
+use crate::admin::succession::{extent, seq_of};
 use crate::admin::{census, create};
 use crate::map::{self, CATALOGUE};
 
@@ -20,12 +20,10 @@ const ELECTING: Duration = Duration::from_secs(5);
 /// How long a partition's nodes may refuse. At first they may still count on their leader.
 const REFUSING: Duration = Duration::from_secs(20);
 
-/// The last commit of the log that a partition goes on from.
-#[derive(Clone)]
-pub(super) struct Kept {
+/// A log that ends at `head` has every commit that was returned before `until`.
+pub(super) struct Complete {
     pub head: Head,
-    /// That log has every commit that was returned before this time.
-    pub complete_until: Option<SystemTime>,
+    pub until: SystemTime,
 }
 
 /// The nodes that have a log of their partition and are `there`, the most complete first.
@@ -81,7 +79,7 @@ pub(super) async fn check(
         facts.push(format!("{name} {:?} {}", best.last_head, more.is_some()));
         let hope = may_elect(reports).then(|| ". Its voters answer, and may yet elect one".into());
         let notes = String::from_iter([age, more, hope].into_iter().flatten());
-        lines.push(format!("{name}: {} is at seq {}{notes}", best.addr, seq_of(best)));
+        lines.push(format!("{name}: {} is {}{notes}", best.addr, extent(best)));
     }
     if let Some(flag) = args.consent.lacking(&facts).filter(|_| !facts.is_empty()) {
         bail!(
@@ -93,12 +91,12 @@ pub(super) async fn check(
     }
     let catalogue = map::placement(map, CATALOGUE).context("a takeover needs a catalogue")?;
     let began = fleet.stopwatch();
-    while fleet::leader(&fleet.survey(catalogue, census::PATIENCE / 2).await).is_none() {
+    // A follower passes what it cannot answer on to its leader.
+    while !fleet.survey(catalogue, census::PATIENCE / 2).await.iter().any(Report::serves) {
         ensure!(
             began.elapsed() < 2 * ELECTING,
-            "nothing was changed, since no leader of the catalogue answers, and only that can stop the \
-             other region. If it leads from there, stop that node. If two of its nodes are gone, \
-             recover it first"
+            "nothing was changed, since no node of the catalogue has a leader, and only that can stop \
+             the other region. If two of its nodes are gone, recover it first"
         );
         fleet.sleep(Duration::from_millis(200)).await;
     }
@@ -106,19 +104,20 @@ pub(super) async fn check(
 }
 
 /// Waits until a partition that had no leader has one, and gives its nodes. It forces that if it must.
+/// Another command may be quicker, so only that leader can say what was kept.
 pub(super) async fn revive(
     fleet: &Fleet,
     map: &ClusterMap,
     (placement, first): &(Placement, Vec<Report>),
     args: &Switch,
-) -> Result<(Placement, Option<Kept>)> {
+) -> Result<(Placement, Option<Complete>)> {
     let patience = args.patience;
     // A token accepts the loss that `check` explained, and its best heir may since have gone.
     let least = if args.consent.is_to_any() { 0 } else { seq_of(heirs(map, first)[0]) };
     // Each survey would wait for the others.
     let hosts = first.iter().filter(|it| it.answer.is_ok()).map(|it| it.host.clone()).collect();
     let live = Placement { hosts, ..placement.clone() };
-    let (began, mut asked, mut kept) = (fleet.stopwatch(), fleet.wall(), None::<Kept>);
+    let (began, mut asked, mut complete) = (fleet.stopwatch(), fleet.wall(), None);
     let mut watch = async || loop {
         let reports = fleet.survey(&live, 2 * census::PATIENCE).await;
         let heirs = heirs(map, &reports);
@@ -128,7 +127,10 @@ pub(super) async fn revive(
         }
         if !may_elect(&reports) || began.elapsed() > ELECTING {
             let refusals = match best_from(&heirs, least) {
-                Ok(best) => force(fleet, map, &best, asked, &mut kept).await,
+                Ok(best) => {
+                    complete = completeness(&best, asked);
+                    force(fleet, map, &best).await
+                }
                 Err(why) => Err(why),
             };
             match refusals {
@@ -149,14 +151,7 @@ pub(super) async fn revive(
     {
         fleet.sleep(Duration::from_millis(200)).await;
     }
-    let placement = create::settled(fleet, &live, patience, |_| true).await?;
-    let before = first.iter().flat_map(|it| &it.answer).map(|it| era(it.last_term)).max();
-    let look = async |reports: &[Report]| {
-        let is_later = fleet::leader(reports).map(|(_, it)| Some(era(it.term)) > before);
-        Ok(is_later.ok_or_else(|| "it has no leader".to_owned()))
-    };
-    let is_forced = fleet.until(&placement, patience, look).await?;
-    Ok((placement, kept.filter(|_| is_forced)))
+    Ok((create::settled(fleet, &live, patience, |_| true).await?, complete))
 }
 
 /// Those of `heirs` that have as much as the first, unless that is short of the `least` seq to keep.
@@ -166,18 +161,21 @@ fn best_from<'a>(heirs: &[&'a Description], least: u64) -> Result<Vec<&'a Descri
             " none that answers now is at seq {least}. Run this again to see what would be lost"
         ));
     };
-    Ok(heirs.iter().copied().filter(|it| it.last_head == best.last_head).collect())
+    let mut equals =
+        Vec::from_iter(heirs.iter().copied().filter(|it| it.last_head == best.last_head));
+    equals.sort_by_key(|node| !node.disk_fault.is_empty());
+    Ok(equals)
 }
 
-/// Asks each of `heirs`, which have the same last commit, in turn, as they were at the time `asked` or
-/// later. It notes what is `kept` by one that has agreed, or may have.
-async fn force(
-    fleet: &Fleet,
-    map: &ClusterMap,
-    heirs: &[&Description],
-    asked: SystemTime,
-    kept: &mut Option<Kept>,
-) -> Result<(), String> {
+/// Of `heirs` that have the same last commit, and were described at the time `asked` or later.
+fn completeness(heirs: &[&Description], asked: SystemTime) -> Option<Complete> {
+    // The lag is rounded down.
+    let lag = Duration::from_millis(heirs.iter().filter_map(|it| it.lag_ms).min()? + 1);
+    Some(Complete { head: heirs.first()?.last_head.clone()?, until: asked.checked_sub(lag)? })
+}
+
+/// Asks each of `heirs` in turn, until one has agreed or may have.
+async fn force(fleet: &Fleet, map: &ClusterMap, heirs: &[&Description]) -> Result<(), String> {
     let request = ForceRecoverRequest { takes_over: true, ..<_>::default() };
     let mut refusals = Vec::new();
     for heir in heirs {
@@ -185,23 +183,23 @@ async fn force(
         let answer = fleet
             .call(&heir.addr, ACTING, |mut node| async move { node.force_recover(request).await })
             .await;
-        if let Err(status) = &answer {
-            refusals.push(format!("{}: {}", heir.addr, status.message()));
-            if status.code() != Code::Unavailable {
-                continue;
-            }
-        }
-        let lag = heirs.iter().filter_map(|it| it.lag_ms).min();
-        // The lag is rounded down.
-        let complete_until = lag.and_then(|it| asked.checked_sub(Duration::from_millis(it + 1)));
-        *kept = Some(Kept { head: heir.last_head.clone().unwrap_or_default(), complete_until });
-        if answer.is_ok() {
-            // A later run could not tell, if this one is interrupted.
+        let Err(status) = answer else {
             let name = map::name(heir.seat.as_ref().map_or(0, |seat| seat.partition));
-            tracing::warn!("{name} goes on from seq {}, once the old leases end", seq_of(heir));
+            let (addr, extent) = (&heir.addr, extent(heir));
+            tracing::warn!("{name}: {addr}, {extent}, takes over once the old leases end");
             return Ok(());
+        };
+        refusals.push(format!("{}: {}", heir.addr, status.message()));
+        // One that has answered, and has no new entry, has dropped the request.
+        let is_out = async || {
+            fleet
+                .describe(&heir.addr, ASKING)
+                .await
+                .is_ok_and(|it| it.last_index <= heir.last_index)
+        };
+        if status.code() == Code::Unavailable && !is_out().await {
+            break;
         }
-        break;
     }
     Err(fleet::list(&refusals))
 }
@@ -219,5 +217,7 @@ mod tests {
         assert_eq!(best_from(&[&best, &second, &third], 100), Ok(vec![&best]));
         assert!(best_from(&[&second, &third], 100).unwrap_err().contains("seq 100"));
         assert_eq!(best_from(&[&second, &third], 0), Ok(vec![&second, &third]));
+        let sick = Description { disk_fault: "takes no writes".into(), ..second };
+        assert_eq!(best_from(&[&sick, &third], 0), Ok(vec![&third, &sick]));
     }
 }
