@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! encrypted = nonce:24  XChaCha20-Poly1305(bytes, with where they lie as associated data)
-//! keys/a, keys/b, keys/1a, keys/1b, … = seal(the place's keys, newest first, encrypted)
+//! keys/a, keys/b, keys/1a, keys/1b, … = seal(the place's keys, newest first, and prints of the operator's former ones, encrypted)
 //! ```
 //!
 //! So no piece passes for another, and a change of the operator's key rewrites only `keys`. The `N`th
@@ -81,7 +81,7 @@ impl Place {
     }
 
     /// How often its key was changed, if it has one.
-    fn rekeys(&self) -> Result<Option<usize>> {
+    pub(crate) fn rekeys(&self) -> Result<Option<usize>> {
         let listed = self.list_some(KEYS, |name| number_of(name).is_some())?;
         Ok(listed.iter().filter_map(|(name, _)| number_of(name)).max())
     }
@@ -121,7 +121,7 @@ impl Place {
         })
     }
 
-    fn read_key(&self, copy: &str) -> Result<Option<Vec<u8>>> {
+    pub(crate) fn read_key(&self, copy: &str) -> Result<Option<Vec<u8>>> {
         Ok(if_whole(self.get(copy))?.and_then(|bytes| unseal(&bytes)))
     }
 }

@@ -108,7 +108,7 @@ pub use moment::{InFlight, Moment};
 pub use owner::{is_origin, origin_of};
 pub use place::{Place, is_url};
 pub use prune::{Keep, Pruned, prune};
-pub use rekey::rekey;
+pub use rekey::{has_new_key_first, rekey};
 pub use restart::Restart;
 pub use restore::{Found, Restored, Target, restore};
 pub use ring::Keys;

@@ -4,9 +4,17 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// How `/proc/self/mountinfo` spells a path's blanks.
+/// How `/proc/self/mountinfo` and `/etc/fstab` spell a path's blanks.
 const ESCAPES: [(&str, &str); 4] =
     [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\134", "\\")];
+
+/// Where systemd's units are.
+const UNITS: [&str; 4] = [
+    "/etc/systemd/system",
+    "/run/systemd/system",
+    "/usr/local/lib/systemd/system",
+    "/usr/lib/systemd/system",
+];
 
 /// Why first backups of the store in `store` may not be meant to go to `folder`.
 ///
@@ -27,12 +35,37 @@ pub fn doubt(folder: &Path, store: &Path) -> Option<String> {
         "is on the store's own file system, and would be lost with it"
     } else if own == volume("/".as_ref()) {
         "is on the root file system"
+    } else if let Some(point) = absent_volumes().find(|point| real.starts_with(point)) {
+        return Some(format!("{} is a mount point, and nothing is mounted there", point.display()));
     } else if given != folder && real.parent().is_some_and(|it| own == volume(it)) && is_bare() {
         "is empty, as a mount point is"
     } else {
         return None;
     };
     Some(format!("{} {why}. Check that the backups' volume is mounted", given.display()))
+}
+
+/// The mount points that `/etc/fstab` or a unit of systemd names, and that have nothing mounted. Only
+/// they tell an empty mount point from an empty folder inside a volume.
+fn absent_volumes() -> impl Iterator<Item = PathBuf> {
+    let text =
+        |file: &Path| String::from_utf8_lossy(&fs::read(file).unwrap_or_default()).into_owned();
+    let column = |file: &str, at: usize| {
+        let text = text(file.as_ref());
+        let rows = text.lines().filter(|line| !line.trim_start().starts_with('#'));
+        Vec::from_iter(rows.filter_map(|line| line.split_ascii_whitespace().nth(at)).map(path))
+    };
+    let units = UNITS.iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+    let units = units.filter(|it| it.extension().is_some_and(|it| it == "mount"));
+    let of_unit = move |unit: PathBuf| {
+        let text = text(&unit);
+        let mut settings = text.lines().filter_map(|line| line.split_once('='));
+        settings.rfind(|it| it.0.trim() == "Where").map(|it| PathBuf::from(it.1.trim()))
+    };
+    let mounted = column("/proc/self/mountinfo", 4);
+    let named = column("/etc/fstab", 1).into_iter().chain(units.filter_map(of_unit));
+    let real = named.filter(|it| it.is_absolute()).filter_map(|it| it.canonicalize().ok());
+    real.filter(move |point| !mounted.contains(point))
 }
 
 /// The same for all folders of one file system. Those of a btrfs have many device numbers.

@@ -16,6 +16,11 @@ use crate::{Error, Result};
 
 const NONCE_BYTES: usize = 24;
 
+/// Tells an operator's key from that operator's others.
+pub(crate) type Print = [u8; 4];
+/// They follow a place's own keys, and must not be taken for one more.
+const MOST_LEFT: usize = (size_of::<Key>() - 1) / size_of::<Print>();
+
 pub(crate) type Source = dyn Fn() -> Result<Keys> + Send + Sync;
 static USUAL: OnceLock<Arc<Source>> = OnceLock::new();
 
@@ -37,11 +42,22 @@ impl Keys {
         self.0.iter().find_map(|key| key.decrypt(site, bytes))
     }
 
-    /// What a place stores of its own.
-    pub(crate) fn under(&self, operators: &Self) -> Bytes {
-        let (plain, mut bytes) = (Vec::from_iter(self.0.iter().flat_map(|it| it.0)), Vec::new());
+    /// What a place stores of its own, and of the operator's keys that it has `left`.
+    pub(crate) fn under(&self, operators: &Self, left: &[Print]) -> Bytes {
+        let own = self.0.iter().flat_map(|it| it.0);
+        let plain = Vec::from_iter(own.chain(left.iter().take(MOST_LEFT).flatten().copied()));
+        let mut bytes = Vec::new();
         operators.0[0].encrypt(KEYS, &plain, &mut bytes);
         seal(&bytes).into()
+    }
+
+    /// The operator's keys that a place will have left once it is under the first of these, newest
+    /// first, if it has `stored` this.
+    pub(crate) fn left_by(&self, stored: &[u8]) -> Vec<Print> {
+        let opened = |(at, key): (usize, &Key)| Some((at, key.decrypt(KEYS, stored)?));
+        let Some((at, plain)) = self.0.iter().enumerate().find_map(opened) else { return vec![] };
+        let earlier = plain.as_chunks::<{ size_of::<Key>() }>().1.as_chunks().0.iter().copied();
+        (at > 0).then(|| self.0[at].print()).into_iter().chain(earlier).collect()
     }
 
     /// Reads a text file, as [`from_str`](Self::from_str) does.
@@ -77,6 +93,10 @@ impl FromStr for Keys {
 }
 
 impl Key {
+    pub(crate) fn print(self) -> Print {
+        *blake3::derive_key("shardroot key print", &self.0).first_chunk().expect("it has 32 bytes")
+    }
+
     pub(crate) fn encrypt(self, site: &str, bytes: &[u8], out: &mut Vec<u8>) {
         let (nonce, start) = (random::<NONCE_BYTES>(), out.len() + NONCE_BYTES);
         out.extend_from_slice(&nonce);

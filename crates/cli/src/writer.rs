@@ -12,7 +12,7 @@ use shardroot_store::{
 };
 use tokio::sync::oneshot;
 
-use crate::args::{Create, Place, StoreArgs, Target};
+use crate::args::{Create, Place, Remote, StoreArgs, Target};
 use crate::json::Failure;
 use crate::runtime;
 
@@ -97,6 +97,24 @@ impl WriterArgs {
         is_for_groups: impl FnOnce(&Client) -> bool,
         work: impl FnOnce(&Writer) -> Result<T>,
     ) -> Result<T> {
+        self.reaching(Remote::connect, is_for_groups, work)
+    }
+
+    /// The same for work that only hands on what it reads, which may then be stale.
+    pub fn to_show<T>(
+        &self,
+        is_for_groups: impl FnOnce(&Client) -> bool,
+        work: impl FnOnce(&Writer) -> Result<T>,
+    ) -> Result<T> {
+        self.reaching(Remote::connect_to_show, is_for_groups, work)
+    }
+
+    fn reaching<T>(
+        &self,
+        connect: impl AsyncFnOnce(&Remote) -> Result<Client>,
+        is_for_groups: impl FnOnce(&Client) -> bool,
+        work: impl FnOnce(&Writer) -> Result<T>,
+    ) -> Result<T> {
         match self.target.place() {
             Place::Dir(dir) => {
                 let store = self.store.open(dir, self.create)?;
@@ -105,7 +123,7 @@ impl WriterArgs {
                 done.and_then(|value| Ok(closed.map(|()| value)?))
             }
             Place::Remote(remote) => {
-                let client = runtime::block_on(remote.connect())?;
+                let client = runtime::block_on(connect(remote))?;
                 let shards = match is_for_groups(&client) {
                     true => u32::MAX,
                     false => runtime::block_on(client.shards())?,

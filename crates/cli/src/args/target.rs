@@ -98,8 +98,14 @@ impl Target {
 }
 
 impl Remote {
-    /// Reaches the cluster, or fails if none of the addresses answers in time.
+    /// Reaches the cluster, or fails if none of the addresses answers in time. Its reads are never
+    /// stale, so a command may act on them.
     pub async fn connect(&self) -> Result<Client> {
+        Self { max_stale: None, ..self.clone() }.connect_to_show().await
+    }
+
+    /// The same with `--max-stale`, for a command that only hands on what it reads.
+    pub async fn connect_to_show(&self) -> Result<Client> {
         let usual = Config::default();
         let config = Config {
             partition: self.partition,

@@ -4,10 +4,12 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use shardroot_backup::{Damage, Keep, Listed, Place, Scope, State, Work, expect_no_fork};
+use shardroot_backup::{
+    Damage, Keep, Listed, Place, Scope, State, Work, expect_no_fork, has_new_key_first,
+};
 use shardroot_store::observer::Status;
 
 use crate::args::{BackupKey, Durable, Size, Span, default_memory};
@@ -154,16 +156,22 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 fn rekey(all: &Where, out: Output) -> Result<()> {
     let own = Ok(Some(all.open()?));
     let numbers = Place::partitions_under(&all.from)?.into_iter();
-    let mut has_changed = false;
-    for place in [own].into_iter().chain(numbers.map(|it| Place::of_partition(&all.from, it))) {
-        if let Some(place) = place?
-            && shardroot_backup::rekey(&place)?
-        {
-            has_changed = true;
+    let all_places = [own].into_iter().chain(numbers.map(|it| Place::of_partition(&all.from, it)));
+    let places: Vec<_> = all_places.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+    // One is enough, since a place that was made after the file changed has had no other key.
+    let signs: Vec<_> = places.iter().map(has_new_key_first).collect::<Result<_, _>>()?;
+    let is_meant = signs.into_iter().flatten().max();
+    ensure!(
+        is_meant.with_context(|| format!("{} has no encrypted backups", all.from))?,
+        "{} is under the first key of --backup-key, so nothing was changed: keep that key, put the \
+         new one on a line above it, and run this again",
+        all.from
+    );
+    for place in places {
+        if shardroot_backup::rekey(&place)? {
             out.line(&json!({"rekeyed": place.to_string()}))?;
         }
     }
-    ensure!(has_changed, "{} has no encrypted backups", all.from);
     Ok(())
 }
 

@@ -218,7 +218,7 @@ fn print(args: Args, out: Output) -> Result<()> {
         }
         Place::Dir(dir) => dump_dir(dir.to_owned(), args, out),
         Place::Remote(remote) => {
-            let client = runtime::block_on(remote.connect())?;
+            let client = runtime::block_on(remote.connect_to_show())?;
             let has_rules = || {
                 let why = "cannot tell whether these keys expire: add --ages, or --no-ages";
                 Ok(!runtime::block_on(client.retention()).context(why)?.is_empty())

@@ -46,7 +46,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let settings = Settings { tls, hosts, memory: memory.0 as usize, timeout };
         let mut stop = Box::pin(stop);
         let gateway = tokio::select! {
-            client = remote.connect() => Gateway::new(client?, settings),
+            client = remote.connect_to_show() => Gateway::new(client?, settings),
             () = &mut stop => return Ok(()),
         };
         let mut ready = json!({"addr": port.addr()});

@@ -127,7 +127,7 @@ fn print(
             (HeadLine::from(observed.status), observed.value)
         }
         Place::Remote(remote) => {
-            let client = runtime::block_on(remote.connect())?;
+            let client = runtime::block_on(remote.connect_to_show())?;
             let reads = match group {
                 Some(group) => {
                     let (done, found) = tokio::sync::oneshot::channel();

@@ -59,8 +59,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             (snapshot.prove(shard)?, snapshot.status().into())
         }
         Place::Remote(remote) => {
-            let proof =
-                block_on(async { anyhow::Ok(remote.connect().await?.prove(shard).await?) })?;
+            let proof = block_on(async {
+                anyhow::Ok(remote.connect_to_show().await?.prove(shard).await?)
+            })?;
             let head = HeadLine::new(proof.head);
             (proof, head)
         }

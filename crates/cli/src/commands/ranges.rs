@@ -126,5 +126,5 @@ fn connect(target: &Target) -> Result<Client> {
     let Place::Remote(remote) = target.place_to_read()? else {
         bail!("only a running cluster knows where groups are: give --addr");
     };
-    runtime::block_on(remote.connect())
+    runtime::block_on(remote.connect_to_show())
 }

@@ -77,7 +77,8 @@ fn of_directory(dir: &Path, out: Output) -> Result<()> {
 }
 
 fn of_partition(remote: &Remote, out: Output) -> Result<()> {
-    let status = runtime::block_on(async { anyhow::Ok(remote.connect().await?.status().await?) })?;
+    let status =
+        runtime::block_on(async { anyhow::Ok(remote.connect_to_show().await?.status().await?) })?;
     let (head @ Head { seq, root }, shards) = (status.head, status.shards);
     let nodes = status.nodes.into_iter().map(|node| Node::new(node, seq)).collect();
     let fence = status.fence.map(|fence| fence.to_string());

@@ -110,9 +110,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let wanted = Wanted { from, since, until, no_follow, selection, group, groups, snapshot };
     match target.place_to_read()? {
         Place::Dir(dir) => watch_dir(&wanted, dir, out.lines()),
-        Place::Remote(remote) => {
-            block_on(async { follow(&wanted, &remote.connect().await?, &mut out.lines()).await })
-        }
+        Place::Remote(remote) => block_on(async {
+            follow(&wanted, &remote.connect_to_show().await?, &mut out.lines()).await
+        }),
     }
 }
 

@@ -91,7 +91,7 @@ struct Line<'a> {
 
 impl Dump {
     pub fn of_cluster(&self, remote: &Remote) -> Result<()> {
-        let reader = runtime::block_on(remote.connect())?.group(self.named().clone());
+        let reader = runtime::block_on(remote.connect_to_show())?.group(self.named().clone());
         let (mut dump, began) = (runtime::block_on(reader.dump())?, Instant::now());
         while dump.awaits_letters && !dump.has_letters && !self.without_letters {
             ensure!(

@@ -69,8 +69,16 @@ fn every_command_takes_a_key_and_the_key_can_change() {
     fs::write(&key, format!("\u{feff}# the first\r\n{old} \r\n")).unwrap();
     use_every_command(temp.path(), &place, run);
 
-    fs::write(&key, format!("{new}\n{old}")).unwrap();
-    run(&["backup", "rekey", "--from", &place]).run().success();
+    let rekey_with = |keys: &[&str]| {
+        fs::write(&key, keys.join("\n")).unwrap();
+        run(&["backup", "rekey", "--from", &place]).run()
+    };
+    rekey_with(&[&old]).fails_with("nothing was changed");
+    rekey_with(&[&old, &new]).fails_with("nothing was changed");
+    rekey_with(&[&new, &old]).success();
+    // As after an interruption.
+    rekey_with(&[&new, &old]).success();
+    rekey_with(&[&new, &old, &"c2".repeat(32)]).fails_with("nothing was changed");
     let check_with = |text: &str| {
         fs::write(&key, text).unwrap();
         run(&["backup", "check", "--from", &place]).run()

@@ -78,7 +78,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         args.tenant.group().is_some()
             || (args.writer.target.remote.partition.is_none() && is_pool())
     };
-    args.writer.with_groups(is_for_groups, |writer| {
+    args.writer.to_show(is_for_groups, |writer| {
         let (events, queue) = channel();
         let size = if args.stop_on_error { 1 } else { args.in_flight };
         let window = Arc::new(Semaphore::new(size as usize));

@@ -79,7 +79,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     });
 
     let roots = Arc::new(Roots::new(args.print_roots));
-    let report = args.writer.with_groups(
+    let report = args.writer.to_show(
         |_| args.groups.is_some(),
         |writer| {
             let shards = args.groups.map_or(writer.shards(), |_| traffic::LANES);
