@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardroot_store::observer::Snapshot;
 use shardroot_store::{Commit, DEEDS_SHARD, Op, Page, Read, Result, Retention, Scan, Store, Sweep};
 
 use crate::edits::Edits;
@@ -316,14 +317,20 @@ impl Host {
     /// Whether any rule holds for the group `name`, which is in `copy`.
     pub fn has_rules(scan: impl Fn(Scan) -> Result<Page>, copy: Copy, name: &[u8]) -> Result<bool> {
         let own = rules::scan(copy, &group_of(&copy.group_prefix(name))).limit(1);
-        Ok(!scan(own)?.entries.is_empty() || Self::has_pool_rules(scan)?)
+        Ok(!scan(own)?.entries.is_empty() || !Self::shared_rules(scan)?.is_empty())
     }
 
-    /// Whether any holds for all groups.
-    pub fn has_pool_rules(scan: impl Fn(Scan) -> Result<Page>) -> Result<bool> {
+    /// The rules that hold for all groups, by pattern.
+    pub fn shared_rules(scan: impl Fn(Scan) -> Result<Page>) -> Result<Vec<Retention>> {
         let found = scan(Scan::prefix(DEEDS_SHARD, rules::POOL))?.entries.pop();
         let rules = found.map(|it| records::decode::<PoolRules>(&it.value)).transpose()?;
-        Ok(rules.is_some_and(|it| !it.rules.is_empty()))
+        Ok(listed(rules.unwrap_or_default().rules))
+    }
+
+    /// As [`rules`](Self::rules), at the root of `snapshot`.
+    pub fn rules_at(snapshot: &Snapshot, copy: Copy, name: &[u8]) -> Result<Vec<Retention>> {
+        let items = snapshot.items(rules::scan(copy, &group_of(&copy.group_prefix(name))));
+        items.map(|item| records::decode(&item?.value)).collect::<Result<_>>().map(listed)
     }
 
     /// The rules of the group `name`, which is in `copy`, by pattern.
@@ -337,8 +344,11 @@ fn rules_of(store: &Store, copy: Copy, group: &[u8]) -> Result<Vec<Retention>> {
     let rules = records::all_of(&found)?
         .iter()
         .map(|item| records::decode::<(Bytes, Duration)>(&item.value));
-    let rules = rules.collect::<Result<BTreeMap<_, _>>>()?.into_iter();
-    Ok(rules.map(|(pattern, after)| Retention { pattern, after }).collect())
+    rules.collect::<Result<_>>().map(listed)
+}
+
+fn listed(rules: BTreeMap<Bytes, Duration>) -> Vec<Retention> {
+    rules.into_iter().map(|(pattern, after)| Retention { pattern, after }).collect()
 }
 
 /// Makes `rules` those of `group` among `sweeps`, and says whether any has gone or changed. The others

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use shardroot_store::catalog;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::timers::Skew;
-use shardroot_store::{Answer, DEEDS_SHARD, Error, Group, Item, Read, Result, Scan, Seq};
+use shardroot_store::{
+    Answer, DEEDS_SHARD, Error, Group, Item, Read, Result, Retention, Scan, Seq,
+};
 
 use crate::keeper::{DEPARTED, decided_key};
 use crate::keys::{self, Copy};
@@ -46,8 +48,8 @@ pub struct Calendar {
     skew: Skew,
     /// The ages that it came with.
     came: Option<Saved<Ages>>,
-    /// Whether any of the pool's rules holds.
-    pub has_pool_rules: bool,
+    /// The rules that hold for all groups.
+    pub pool_rules: Vec<Retention>,
 }
 
 /// The time in one copy.
@@ -153,13 +155,14 @@ impl Observed {
         Ok(Calendar {
             skew: self.survey.skew(part.copy),
             came: came.map(|it| records::saved(&it.value, it.version)).transpose()?,
-            has_pool_rules: Host::has_pool_rules(|it| self.snapshot.scan(it))?,
+            pool_rules: Host::shared_rules(|it| self.snapshot.scan(it))?,
         })
     }
 
-    /// Whether a retention rule holds for `group`.
-    pub fn has_rules(&self, group: &Group) -> Result<bool> {
-        Host::has_rules(|it| self.snapshot.scan(it), self.part(group)?.value.copy, &group.name)
+    /// The retention rules that hold for `group`: its own, and then the pool's.
+    pub fn rules(&self, group: &Group) -> Result<Vec<Retention>> {
+        let own = Host::rules_at(&self.snapshot, self.part(group)?.value.copy, &group.name)?;
+        Ok([own, Host::shared_rules(|it| self.snapshot.scan(it))?].concat())
     }
 
     /// The keys of the lanes that `group` lists, or of all its lanes, after their timers. With no

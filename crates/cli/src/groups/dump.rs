@@ -9,12 +9,12 @@ use shardroot_client::{Config, LaneEntries};
 use shardroot_groups::timers::Timer;
 use shardroot_groups::{Entry, Host, Letters, Observed, Position};
 use shardroot_store::observer::Snapshot;
-use shardroot_store::{Bytes, Group, Item, Seq};
+use shardroot_store::{Bytes, Group, Item, Retention, Seq};
 
 use super::saved::Extract;
 use super::watch::intervals;
 use crate::args::Remote;
-use crate::json::{Field, HeadLine};
+use crate::json::{Field, HeadLine, RuleField};
 use crate::output::Output;
 use crate::{progress, runtime};
 
@@ -50,7 +50,7 @@ struct FirstLine<'a> {
     last: bool,
 }
 
-/// What a reader needs to join the dumps of several directories.
+/// What a reader needs to join the dumps of several directories, or to load one back.
 #[derive(Default, Serialize)]
 struct Cover {
     /// Those of a dump of all groups, so that a gap shows.
@@ -59,6 +59,19 @@ struct Cover {
     /// With sealed copies, so that a group with no keys outranks its older copy.
     #[serde(skip_serializing_if = "Option::is_none")]
     tenures: Option<Vec<Tenure>>,
+    /// Those of a dump of one group, unless they cannot be read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rules: Option<Vec<RuleField>>,
+}
+
+impl Cover {
+    fn of_rules(rules: Option<Vec<Retention>>) -> Self {
+        Self { rules: rules.map(|it| it.into_iter().map(RuleField).collect()), ..Self::default() }
+    }
+
+    fn may_have_rules(&self) -> bool {
+        self.rules.as_ref().is_none_or(|it| !it.is_empty())
+    }
 }
 
 #[derive(Serialize)]
@@ -108,6 +121,10 @@ impl Dump {
         }
         let (head, partition) = (HeadLine::new(dump.head), Some(dump.partition));
         let has_ages = self.ages.unwrap_or(dump.has_rules);
+        let cover = Cover::of_rules(match dump.has_rules {
+            true => runtime::block_on(reader.all_retention()).ok().map(|it| it.concat()),
+            false => Some(Vec::new()),
+        });
         let line = |lane, item, timer, age| {
             Ok(Entry { group: Bytes::new(), lane, item, tenure: 0, timer, age })
         };
@@ -124,7 +141,7 @@ impl Dump {
             }
             Err(error) => vec![Err(error.into())],
         });
-        self.print(&head, partition, &Cover::default(), entries)
+        self.print(&head, partition, &cover, entries)
     }
 
     /// A dump of all groups belongs with those of other directories that began `within` this time
@@ -152,6 +169,13 @@ impl Dump {
             false => refuse(outbox),
         };
         let (mut snapshot, began) = (observe()?, Instant::now());
+        // A lone store that was closed is not stale, and nor is a copy of it from long ago.
+        let stands_alone = self.without_letters || shows_sealed || within == Some(Duration::ZERO);
+        ensure!(
+            stands_alone || snapshot.has_node()?,
+            "no node runs here, so nothing shows that this directory has the letters that their \
+             senders count as arrived: start its node, or add --without-letters"
+        );
         // A receiver in this very dump must have its letters at this root.
         while !self.without_letters
             && let Some(outbox) = groups_of(snapshot.clone())?.waits_within(self.group.as_ref())?
@@ -202,8 +226,8 @@ impl Dump {
                 }
             }
         }
-        let has_rules = self.group.as_ref().map(|group| groups.has_rules(group).unwrap_or(true));
-        let has_ages = self.ages.or(has_rules).unwrap_or(false);
+        let cover = Cover::of_rules(self.group.as_ref().and_then(|it| groups.rules(it).ok()));
+        let has_ages = self.ages.unwrap_or(self.group.is_some() && cover.may_have_rules());
         let entries = groups.entries(self.group.as_ref(), has_ages)?.map(|entry| Ok(entry?));
         let own = self.group.as_ref().map(|it| Position::of(&it.name));
         let tenures = groups.tenures().filter(|it| own.is_none_or(|own| it.1.contains(own)));
@@ -211,6 +235,7 @@ impl Dump {
         let cover = Cover {
             positions: own.is_none().then(|| intervals(&groups.positions())),
             tenures: shows_sealed.then(|| tenures.collect()),
+            ..cover
         };
         self.print(&head, None, &cover, entries)
     }
@@ -223,8 +248,9 @@ impl Dump {
         }
         drop(spinner);
         let (copy, name) = (found.part.value.copy, &self.named().name);
-        let has_own = || Host::has_rules(|it| found.snapshot.scan(it), copy, name).unwrap_or(true);
-        let has_ages = self.ages.unwrap_or_else(|| found.calendar.has_pool_rules || has_own());
+        let own = Host::rules_at(&found.snapshot, copy, name).ok();
+        let cover = Cover::of_rules(own.map(|it| [it, found.calendar.pool_rules.clone()].concat()));
+        let has_ages = self.ages.unwrap_or(cover.may_have_rules());
         let moment = found.calendar.at(found.clock, has_ages.then_some(&found.ages));
         let entries = Entry::all_of((&found.snapshot, moment), &found.part, self.named())?;
         let mut entries =
@@ -238,7 +264,7 @@ impl Dump {
             self.named().name.escape_ascii()
         );
         let entries = entries.map(|entry| Ok(entry?));
-        self.print(&HeadLine::new(found.head), found.partition, &Cover::default(), entries)
+        self.print(&HeadLine::new(found.head), found.partition, &cover, entries)
     }
 
     /// Fails unless each letter of the `sender` is in the backup that `find` gives of its receiver.

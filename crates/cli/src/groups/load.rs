@@ -5,17 +5,16 @@ use std::io::stdin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use shardroot_client::{Client, CommitError, Error};
 use shardroot_store::{
-    Answer, Bytes, Commit, Expect, Group, Op, Read, Seq, ShardId, Versioned, limits, split_number,
-    timers,
+    Answer, Bytes, Commit, Expect, Group, Op, Read, Retention, Seq, ShardId, Versioned, limits,
+    split_number, timers,
 };
 
 use super::load_timers::{Name, Timers};
 use crate::args::{Remote, Span};
-use crate::json::{CUT_SHORT, Failure, Input, Spelled, in_plain_words, key_mark};
+use crate::json::{CUT_SHORT, Failure, Input, RawLine, Spelled, key_mark};
 use crate::output::Output;
 use crate::progress;
 use crate::task::Task;
@@ -33,30 +32,6 @@ const OLDEST_S: u64 = 1000 * 365 * 86_400;
 
 const NO_SHARD: &str = "without `shard`, nothing shows whether this dump is whole: keep it beside \
     `lane`, or leave out the first line";
-
-#[derive(Deserialize)]
-struct RawLine {
-    root: Option<IgnoredAny>,
-    seq: Option<Seq>,
-    store: Option<IgnoredAny>,
-    group: Option<String>,
-    group_base64: Option<String>,
-    ends_at: Option<String>,
-    positions: Option<IgnoredAny>,
-    shard: Option<ShardId>,
-    lane: Option<String>,
-    lane_base64: Option<String>,
-    key: Option<String>,
-    key_base64: Option<String>,
-    value: Option<String>,
-    value_base64: Option<String>,
-    expire_after: Option<String>,
-    age_s: Option<u64>,
-    #[serde(default)]
-    last: bool,
-    error: Option<IgnoredAny>,
-    message: Option<String>,
-}
 
 /// How a dump's first line says that it will end.
 enum Ending {
@@ -77,8 +52,8 @@ struct Signs {
 }
 
 enum Line {
-    /// With its `seq`, if the dump is of the group that is loaded.
-    First(Ending, Option<Seq>),
+    /// With its `seq` and the rules that held then, if the dump is of the group that is loaded.
+    First(Ending, Option<Seq>, Option<Vec<Retention>>),
     /// It has a value with its age, a timer, or both.
     Entry {
         lane: Bytes,
@@ -171,11 +146,17 @@ struct Load {
     summary: Summary,
 }
 
+/// What the operator has allowed.
+pub struct Accepts {
+    pub overwrites: bool,
+    pub new_rules: bool,
+}
+
 /// Saves a dump from standard input in `group`. Lines with no lane go to `lane`.
 pub async fn run(
     remote: &Remote,
     (group, lane): (Group, Option<Bytes>),
-    overwrites: bool,
+    Accepts { overwrites, new_rules }: Accepts,
     out: Output,
 ) -> Result<()> {
     let client = remote.connect().await?;
@@ -192,8 +173,11 @@ pub async fn run(
     {
         is_empty = false;
         match line? {
-            Line::First(next, own_seq) => {
+            Line::First(next, own_seq, rules) => {
                 ensure!(may_end, input.mistake(CUT_SHORT));
+                if let Some(rules) = rules.filter(|_| !new_rules) {
+                    super::load_rules::check(&reader, &rules).await?;
+                }
                 if let Some(seq) = own_seq {
                     super::load_keys::take_back(&reader, seq).await?;
                 }
@@ -237,26 +221,24 @@ pub async fn run(
 }
 
 fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line, String> {
-    let raw: RawLine = serde_json::from_slice(text)
-        .map_err(|error| format!("not a line that `dump` prints: {}", in_plain_words(&error)))?;
-    if raw.error.is_some() {
-        return Err(format!("the dump failed here: {}", raw.message.unwrap_or_default()));
-    }
-    let group = Spelled::new("group", raw.group, raw.group_base64)?.take().ok();
-    if raw.root.is_some() {
-        if !crate::json::is_first_of_a_dump(text) {
-            return Err("this is not the first line of a dump: give what `dump` printed".into());
+    let raw = match RawLine::parse(text)? {
+        RawLine::First(first) => {
+            let group = Spelled::new("group", first.group, first.group_base64)?.take().ok();
+            let ending = match first.ends_at {
+                _ if first.last => Ending::Anywhere,
+                _ if first.store.is_some() || group.is_some() || first.positions.is_some() => {
+                    Ending::Marked
+                }
+                Some(mark) => Ending::At(mark),
+                None => Ending::Unsaid,
+            };
+            let is_own = group.as_ref() == Some(&target.name);
+            let rules = first.rules.map(|it| it.into_iter().map(|it| it.0).collect());
+            return Ok(Line::First(ending, first.seq.filter(|_| is_own), rules.filter(|_| is_own)));
         }
-        let ending = match raw.ends_at {
-            _ if raw.last => Ending::Anywhere,
-            _ if raw.store.is_some() || group.is_some() || raw.positions.is_some() => {
-                Ending::Marked
-            }
-            Some(mark) => Ending::At(mark),
-            None => Ending::Unsaid,
-        };
-        return Ok(Line::First(ending, raw.seq.filter(|_| group.as_ref() == Some(&target.name))));
-    }
+        RawLine::Key(raw) => raw,
+    };
+    let group = Spelled::new("group", raw.group, raw.group_base64)?.take().ok();
     let signs = Signs { shard: raw.shard, has_group: group.is_some(), is_last: raw.last };
     if let Some(other) = group.filter(|it| *it != target.name) {
         let other = other.escape_ascii();
@@ -282,11 +264,6 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         timer,
         signs,
     })
-}
-
-/// Whether a commit with ages was invalid only because of the cluster's level, or its leader's release.
-fn awaits_upgrade(why: &str) -> bool {
-    why.contains("this needs level") || why.contains("a group takes no backdate")
 }
 
 impl Part {
@@ -332,14 +309,6 @@ impl Load {
                 }
                 // A timer of an earlier run may have deleted a key just then.
                 Err(CommitError::Conflict(_)) if tries < TRIES => {}
-                // A restore must work in the midst of an upgrade too, and no key goes early for this.
-                Err(CommitError::Invalid(why)) if is_aged && awaits_upgrade(&why) => {
-                    static WARNING: std::sync::Once = std::sync::Once::new();
-                    WARNING.call_once(|| {
-                        tracing::warn!("the keys count as new, since the upgrade has yet to end");
-                    });
-                    part.age = Duration::ZERO;
-                }
                 saved => {
                     let saved = saved.map_err(Failure::from);
                     break (saved.context("the load is incomplete: run it again")?, counts);
@@ -438,7 +407,7 @@ impl Load {
             found.as_ref().is_some_and(|it| self.summary.written.contains(&it.version));
         // The timers that were there may have deleted a key that is gone.
         let (given, is_put_anew) = (self.timers.given(name), value.is_some() && found.is_none());
-        let timers = if is_put_anew { given.to_vec() } else { self.timers.lacking(name) };
+        let timer = if is_put_anew { given } else { self.timers.lacking(name) };
         match (value, &found) {
             (Some(_), _) if is_written => bail!(
                 "{} was given before, so the load is incomplete: give each shard a `lane`",
@@ -450,14 +419,14 @@ impl Load {
             }
             (Some(_), _) => counts.loaded += 1,
             (None, Some(_)) => ensure!(
-                is_written || timers.is_empty() || self.overwrites,
+                is_written || timer.is_none() || self.overwrites,
                 "{} has a value here, and only a timer in the dump: to set that, add --overwrite",
                 which()
             ),
             (None, None) => {}
         }
         // An age must not fall on what a caller has written since.
-        if !self.overwrites || !given.is_empty() || !age.is_zero() {
+        if !self.overwrites || given.is_some() || !age.is_zero() {
             let expect = found.as_ref().map_or(Expect::Absent, |it| Expect::Version(it.version));
             commit = commit.when(shard, key.clone(), expect);
         }
@@ -465,13 +434,13 @@ impl Load {
             // An equal key is put too: its source may have renewed it, so it must not keep its age.
             Some(value) => commit.put(shard, key.clone(), value.clone()),
             // This uses up its number, or else the timer would delete the append that got it.
-            None if found.is_none() && !timers.is_empty() && split_number(key).is_some() => {
+            None if found.is_none() && timer.is_some() && split_number(key).is_some() => {
                 commit.put(shard, key.clone(), Bytes::new()).delete(shard, key.clone())
             }
             None => commit,
         };
-        counts.timers += timers.len();
-        Ok(timers
+        counts.timers += usize::from(timer.is_some());
+        Ok(timer
             .into_iter()
             .fold(commit, |commit, left| commit.delete_after(shard, key.clone(), left)))
     }

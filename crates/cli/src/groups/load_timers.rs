@@ -1,4 +1,6 @@
 //! The timers of a load. Each waits here for the commit that puts its key, so no key is ever without it.
+//!
+//! A key ends with its earliest timer, so only that one counts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,20 +19,20 @@ pub type Name = (Bytes, Bytes);
 #[derive(Default)]
 pub struct Timers {
     /// The dump's, until their keys are saved.
-    given: BTreeMap<Name, Vec<Duration>>,
+    given: BTreeMap<Name, Duration>,
     /// Those that the group had when the first was given, as after a load that was cut short.
-    there: Option<BTreeMap<Name, Vec<Duration>>>,
+    there: Option<BTreeMap<Name, Duration>>,
 }
 
 impl Timers {
     /// Takes one of the dump's, which is for `group`.
     pub async fn add(&mut self, group: &GroupReader, name: Name, left: Duration) -> Result<()> {
-        self.given.entry(name).or_default().push(left);
+        keep_earliest(&mut self.given, name, left);
         if self.there.is_none() {
             let (there, mut dump) = (self.there.insert(BTreeMap::new()), group.dump().await?);
             while let Some(chunk) = dump.next().await?.filter(|it| it.entries.is_empty()) {
                 for Timer { lane, key, left } in chunk.timers {
-                    there.entry((lane, key)).or_default().push(left);
+                    keep_earliest(there, (lane, key), left);
                 }
             }
         }
@@ -42,24 +44,23 @@ impl Timers {
         self.given.keys().take(count).cloned().collect()
     }
 
-    /// All that wait for `name`.
-    pub fn given(&self, name: &Name) -> &[Duration] {
-        self.given.get(name).map_or(&[], |it| it)
+    /// The one that waits for `name`.
+    pub fn given(&self, name: &Name) -> Option<Duration> {
+        self.given.get(name).copied()
     }
 
-    /// Those of them that no timer there stands for.
-    pub fn lacking(&self, name: &Name) -> Vec<Duration> {
-        let mut given = self.given(name).to_vec();
-        given.sort();
-        // A dump lists them by deadline.
-        let there = self.there.iter().filter_map(|it| it.get(name)).flatten();
-        let mut there = there.peekable();
-        given.retain(|left| there.next_if(|it| **it <= *left + SLACK).is_none());
-        given
+    /// The same, unless a timer there stands for it.
+    pub fn lacking(&self, name: &Name) -> Option<Duration> {
+        let there = self.there.as_ref().and_then(|it| it.get(name));
+        self.given(name).filter(|left| there.is_none_or(|it| *it > *left + SLACK))
     }
 
-    /// Forgets those of `name`, which are saved.
+    /// Forgets that of `name`, which is saved.
     pub fn end(&mut self, name: &Name) {
         self.given.remove(name);
     }
+}
+
+fn keep_earliest(timers: &mut BTreeMap<Name, Duration>, name: Name, left: Duration) {
+    timers.entry(name).and_modify(|it| *it = left.min(*it)).or_insert(left);
 }

@@ -3,6 +3,7 @@
 pub mod dump;
 pub mod load;
 mod load_keys;
+mod load_rules;
 mod load_timers;
 mod saved;
 pub mod traffic;

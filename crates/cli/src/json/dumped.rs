@@ -1,12 +1,14 @@
 //! One line of a dump, from JSON.
 
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use shardroot_store::env::Env;
 use shardroot_store::observer::Origin;
-use shardroot_store::{Bytes, ShardId};
+use shardroot_store::{Bytes, Retention, Seq, ShardId};
 
-use super::request::{Spelled, in_plain_words};
+use super::request::{Spelled, in_plain_words, not_null};
+use super::result::Field;
+use crate::args::Span;
 
 /// What `load` says of a dump that has ended early.
 pub const CUT_SHORT: &str = "the dump lacks its last line, so the load is incomplete: make the dump \
@@ -53,44 +55,120 @@ pub struct Dumped {
     pub dump: Option<blake3::Hash>,
 }
 
+/// One line of any dump. Users write such lines too, so a field that none has is a mistake.
+pub enum RawLine {
+    First(FirstLine),
+    Key(KeyLine),
+}
+
 #[derive(Deserialize)]
-struct RawLine {
-    root: Option<IgnoredAny>,
-    shard: Option<ShardId>,
-    key: Option<String>,
-    key_base64: Option<String>,
-    value: Option<String>,
-    value_base64: Option<String>,
-    age_s: Option<u64>,
+#[serde(deny_unknown_fields)]
+pub struct KeyLine {
+    pub shard: Option<ShardId>,
+    #[serde(default, deserialize_with = "not_null")]
+    pub group: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    pub group_base64: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    pub lane: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    pub lane_base64: Option<String>,
+    pub key: Option<String>,
+    pub key_base64: Option<String>,
+    pub value: Option<String>,
+    pub value_base64: Option<String>,
+    pub expire_after: Option<String>,
+    pub age_s: Option<u64>,
     #[serde(default)]
-    last: bool,
-    error: Option<IgnoredAny>,
-    message: Option<String>,
+    pub last: bool,
+    #[serde(rename = "version")]
+    _version: Option<IgnoredAny>,
+    #[serde(rename = "tenure")]
+    _tenure: Option<IgnoredAny>,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct FirstLine {
-    seq: IgnoredAny,
+pub struct FirstLine {
+    pub seq: Option<Seq>,
     root: IgnoredAny,
     stale: IgnoredAny,
     reason: IgnoredAny,
     cursor: IgnoredAny,
-    last: IgnoredAny,
-    #[serde(alias = "group_base64")]
-    group: IgnoredAny,
-    positions: IgnoredAny,
+    pub last: bool,
+    pub group: Option<String>,
+    pub group_base64: Option<String>,
+    pub positions: Option<IgnoredAny>,
     tenures: IgnoredAny,
-    store: Option<String>,
+    pub rules: Option<Vec<RuleField>>,
+    pub store: Option<String>,
     shards: Option<u32>,
     partition: Option<u32>,
     clock: String,
-    ends_at: Option<String>,
+    pub ends_at: Option<String>,
 }
 
-/// Whether a line with a root is a dump's. The results of `scan`, `get` and `status` have one too.
-pub fn is_first_of_a_dump(text: &[u8]) -> bool {
-    serde_json::from_slice::<FirstLine>(text).is_ok()
+/// What shows that a line is not a key's.
+#[derive(Deserialize)]
+struct OtherLine {
+    root: Option<IgnoredAny>,
+    error: Option<IgnoredAny>,
+    message: Option<String>,
+}
+
+/// A retention rule in a first line.
+#[derive(Deserialize)]
+#[serde(try_from = "RawRule")]
+pub struct RuleField(pub Retention);
+
+#[derive(Deserialize)]
+struct RawRule {
+    keys: Option<String>,
+    keys_base64: Option<String>,
+    after: String,
+}
+
+impl TryFrom<RawRule> for RuleField {
+    type Error = String;
+
+    fn try_from(raw: RawRule) -> Result<Self, String> {
+        let pattern = Spelled::new("keys", raw.keys, raw.keys_base64)?.take()?;
+        Ok(Self(Retention { pattern, after: raw.after.parse::<Span>()?.0 }))
+    }
+}
+
+impl Serialize for RuleField {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Rule<'a> {
+            #[serde(flatten)]
+            keys: Field<'a>,
+            after: String,
+        }
+        let Retention { pattern, after } = &self.0;
+        Rule { keys: Field::Keys(pattern), after: Span(*after).to_string() }.serialize(out)
+    }
+}
+
+impl RawLine {
+    pub fn parse(text: &[u8]) -> Result<Self, String> {
+        let error = match serde_json::from_slice(text) {
+            Ok(key) => return Ok(Self::Key(key)),
+            Err(error) => error,
+        };
+        match serde_json::from_slice(text) {
+            Ok(OtherLine { error: Some(_), message, .. }) => {
+                Err(format!("the dump failed here: {}", message.unwrap_or_default()))
+            }
+            // The results of `scan`, `get` and `status` have a root too, and would load nothing.
+            Ok(OtherLine { root: Some(_), .. }) => serde_json::from_slice(text)
+                .ok()
+                .filter(|first: &FirstLine| first.store.is_some() == first.shards.is_some())
+                .map(Self::First)
+                .ok_or("this is not the first line of a dump: give what `dump` printed".into()),
+            _ => Err(format!("not a line that `dump` prints: {}", in_plain_words(&error))),
+        }
+    }
 }
 
 /// Stands for a key. It is a hash, so that a search for the key finds only its own line.
@@ -128,26 +206,24 @@ impl DumpSource {
 impl DumpLine {
     /// Parses one line.
     pub fn parse(text: &[u8]) -> Result<Self, String> {
-        let raw: RawLine = serde_json::from_slice(text).map_err(|error| {
-            format!("not a line that `dump` prints: {}", in_plain_words(&error))
-        })?;
-        if raw.error.is_some() {
-            return Err(format!("the dump failed here: {}", raw.message.unwrap_or_default()));
-        }
-        if raw.root.is_some() && raw.shard.is_none() {
-            // The results of `scan`, `get` and `status` have a root too, and would load nothing.
-            let first: FirstLine = serde_json::from_slice(text)
-                .ok()
-                .filter(|first: &FirstLine| first.store.is_some() == first.shards.is_some())
-                .ok_or("this is not the first line of a dump: give what `dump` printed")?;
-            let FirstLine { store, shards, partition, clock, ends_at, .. } = first;
-            let source = store.zip(shards).map(|(store, shards)| DumpSource {
-                store,
-                shards,
-                partition,
-                clock,
-            });
-            return Ok(Self { entry: None, source, is_last: raw.last, ends_at });
+        let raw = match RawLine::parse(text)? {
+            RawLine::First(FirstLine {
+                store, shards, partition, clock, ends_at, last, ..
+            }) => {
+                let source = store.zip(shards).map(|(store, shards)| DumpSource {
+                    store,
+                    shards,
+                    partition,
+                    clock,
+                });
+                return Ok(Self { entry: None, source, is_last: last, ends_at });
+            }
+            RawLine::Key(raw) => raw,
+        };
+        let of_groups =
+            [&raw.group, &raw.group_base64, &raw.lane, &raw.lane_base64, &raw.expire_after];
+        if raw.shard.is_some() && of_groups.iter().any(|it| it.is_some()) {
+            return Err("only a group has `group`, `lane` and `expire_after`: add --group".into());
         }
         let entry = Dumped {
             shard: raw.shard.ok_or("missing field `shard`: give what `dump` printed")?,

@@ -7,9 +7,10 @@ mod request;
 mod result;
 
 pub use change::{OpLine, Where, time_of};
-pub use dumped::{CUT_SHORT, DumpLine, DumpSource, Dumped, is_first_of_a_dump, key_mark};
+pub use dumped::{CUT_SHORT, DumpLine, DumpSource, Dumped, key_mark};
+pub(crate) use dumped::{RawLine, RuleField};
 pub(crate) use input::without_mark;
 pub use input::{Input, Mistake};
+pub(crate) use request::Spelled;
 pub use request::{Asked, Line};
-pub(crate) use request::{Spelled, in_plain_words};
 pub use result::{AnswerLine, Failure, Field, HeadLine, ItemLine, ResultLine, size_of_reads};

@@ -185,6 +185,11 @@ impl Snapshot {
         self.catalog().overview.levels()
     }
 
+    /// Whether a node has its directory open now.
+    pub fn has_node(&self) -> Result<bool> {
+        Ok(watermark::read(self.files())?.is_some())
+    }
+
     /// The format of its directory, which is that of the last release to have written it.
     pub fn format(&self) -> u32 {
         self.manifest().version

@@ -55,8 +55,16 @@ fn a_take_that_arrives_between_two_verdicts_does_not_apply() {
     let take = storm.catch(|_, call| is_take(call));
     storm.partitions[0].restore();
     storm.command(async |pool| drop(pool.reconcile_all(false).await));
-    let verdict = storm.catch(|to, call| to == 1 && is_verdict(call));
+    // They are sent together, and either may arrive first.
+    let mut verdicts = [None, None];
+    while verdicts.iter().any(Option::is_none) {
+        let at = std::cell::Cell::new(0);
+        let call = storm.catch(|to, call| (at.set(to as usize), to < 2 && is_verdict(call)).1);
+        verdicts[at.get()] = Some(call);
+    }
+    let [first, verdict] = verdicts.map(Option::unwrap);
 
+    storm.deliver(0, first).unwrap();
     assert!(matches!(storm.deliver(1, take), Err(Fault::Changed(_))));
     storm.deliver(1, verdict).unwrap();
     assert!(storm.is_calm());

@@ -19,6 +19,7 @@ use shardroot_store::{Bytes, Commit, Expect, Op, Seq, ShardId};
 use self::input::Piece;
 use self::overlap::overlap;
 use self::seal::Seal;
+use crate::groups::load::Accepts;
 use crate::groups::{self, GroupArgs};
 use crate::json::{DumpSource, Dumped, Failure};
 use crate::output::Output;
@@ -55,6 +56,11 @@ pub struct Args {
     /// Load a dump of a store with another shard count. Keys keep their shards' numbers
     #[arg(long)]
     other_shards: bool,
+    /// Load a group's own dump though a retention rule has come since that deletes its keys sooner
+    // It gains no speed. Off, because that rule may be the mistake that the load is to undo. Turn it on
+    // when the rule is meant: journal/bugs/1812-group-recipe-keeps-the-rule-that-emptied-it.md.
+    #[arg(long, requires = "group")]
+    accept_new_rules: bool,
     #[command(flatten)]
     writer: WriterArgs,
     #[command(flatten)]
@@ -105,7 +111,8 @@ impl<'a> Put<'a> {
 pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(group) = args.tenant.group() {
         let (remote, place) = (&args.writer.target.remote, (group, args.tenant.lane()));
-        return runtime::block_on(groups::load::run(remote, place, args.overwrite, out));
+        let accepts = Accepts { overwrites: args.overwrite, new_rules: args.accept_new_rules };
+        return runtime::block_on(groups::load::run(remote, place, accepts, out));
     }
     let line = args.writer.with(|writer| {
         Task::AllKeys(None).begin_in(writer);

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::Pool;
-use crate::support::{eventually, shardroot};
+use crate::support::{Signal, eventually, shardroot};
 
 impl Pool {
     /// Backs up all that partition 0 has saved, and gives its directory and the backups'.
@@ -122,4 +122,75 @@ fn an_observer_does_not_show_the_root_of_a_letter_s_delivery() {
         assert!(seen["seq"] == *returned || seen["seq"] == 0, "{seen}");
         (seen["stale"] == true).then_some(())
     });
+}
+
+#[test]
+fn a_load_refuses_a_field_that_no_dump_has() {
+    let pool = Pool::start(1);
+    let load = |more: serde_json::Value| {
+        let mut line = json!({"key": "k", "value": "v"});
+        line.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+        pool.call("load --group=a").input(line.to_string()).run()
+    };
+    for field in ["Lane", "Group", "expires_after", "age"] {
+        load(json!({field: "1s"})).fails_with(&format!("unknown field `{field}`"));
+    }
+    load(json!({"lane": null})).fails_with("null");
+    assert_eq!(pool.last("get --group=a k")["value"], json!(null));
+    load(json!({"version": 3, "tenure": 1, "age_s": null, "expire_after": null})).success();
+
+    let plain = shardroot(["load", "--create"]).dir(pool.dir.path().join("plain"));
+    let timed = json!({"shard": 0, "key": "k", "value": "v", "expire_after": "1h"});
+    plain.input(timed.to_string()).run().fails_with("only a group has");
+}
+
+#[test]
+fn a_load_gives_a_key_only_its_earliest_timer() {
+    let pool = Pool::start(1);
+    let timer = |n| json!({"key": "k", "expire_after": format!("{}s", 300_000 - n)});
+    let lines = (0..100_001).map(timer).chain([json!({"key": "k", "value": "v"})]);
+    let input: String = lines.map(|line| format!("{line}\n")).collect();
+    assert_eq!(pool.call("load --group=a").input(input).run().success().last()["timers"], 1);
+    let dump = pool.call("dump --group=a").run().success().lines();
+    let left = dump[1]["expire_after"].as_str().unwrap().trim_end_matches("ms");
+    assert!((199_000_000..=200_000_000).contains(&left.parse::<u64>().unwrap()), "{dump:?}");
+    assert_eq!(dump[2]["value"], "v");
+}
+
+#[test]
+fn a_group_is_not_loaded_back_under_a_rule_that_has_come_since() {
+    for whose in ["--group=a", "--groups"] {
+        let pool = Pool::start(1);
+        let home = pool.home_of("a");
+        if home != 0 {
+            pool.last("cluster move --group=a --to=0");
+        }
+        pool.last(&format!("retention set {whose} --keys=m/ --after=30d"));
+        pool.last("put --group=a m/1 hi");
+        let (dir, place) = pool.back_up();
+        let offline = [["--dir", dir], ["--from", &place]].map(|it| shardroot(["dump"]).args(it));
+        let dumps = offline.into_iter().chain([pool.call("dump")]);
+        let dumps = Vec::from_iter(dumps.map(|it| it.args(["--group=a"]).run().success().stdout));
+        let load = |dump: &String, flags| pool.call(flags).input(dump.clone()).run();
+        dumps.iter().for_each(|dump| drop(load(dump, "load --group=a").success()));
+
+        pool.last(&format!("retention set {whose} --keys=m/ --after=30m"));
+        for dump in &dumps {
+            load(dump, "load --group=a").fails_with("sooner than when the dump was made");
+            load(dump, "load --group=a --accept-new-rules").success();
+            load(dump, "load --group=b").success();
+        }
+    }
+}
+
+#[test]
+fn a_lone_directory_with_no_node_cannot_show_that_it_has_its_letters() {
+    let pool = Pool::start(1);
+    pool.last("put --group=a k v");
+    let home = pool.home_of("a");
+    let node = &pool.cluster.nodes[home];
+    pool.cluster.signal(home, Signal::TERM);
+    let dump = || shardroot(["dump", "--group=a", "--dir", node["dir"].as_str().unwrap()]);
+    eventually("it has closed", || dump().run().stderr.contains("no node runs here").then_some(()));
+    assert_eq!(dump().args(["--without-letters"]).run().success().last()["value"], "v");
 }
