@@ -131,6 +131,11 @@ impl Known {
     /// Whether `map` has one of our nodes, other than its own, where we know it to be. If so, this
     /// learns from its node.
     pub fn recognizes(&self, info: &pb::NodeInfo, map: &pb::PartitionMap) -> bool {
+        // It came by a call of its own, and the address may have led to another cluster by then.
+        let mut listed = map.partitions.iter().flat_map(|it| &it.members);
+        if !listed.any(|it| it.addr == info.addr || info.members.contains(&it.addr)) {
+            return false;
+        }
         let mut cluster = self.cluster.lock();
         let is_ours = map.partitions.iter().any(|partition| {
             let heard = cluster.members.get(&partition.id).cloned();
@@ -300,4 +305,28 @@ impl Seen {
     pub fn check(&self) -> Result<()> {
         self.rollback.get().cloned().map_or(Ok(()), Err)
     }
+}
+
+#[test]
+fn a_stranger_is_not_recognized_by_the_map_of_one_of_ours() {
+    let node = |store: &str, members: [&str; 2]| pb::NodeInfo {
+        addr: members[0].into(),
+        members: members.map(Into::into).into(),
+        store_id: store.into(),
+        role: pb::Role::Leader.into(),
+        head: Some(<_>::default()),
+        ..<_>::default()
+    };
+    let map = |members: [&str; 2]| {
+        let members = members.map(|addr| pb::Member { addr: addr.into(), ..<_>::default() }).into();
+        let partitions = vec![pb::Partition { members, ..<_>::default() }];
+        pb::PartitionMap { partitions, ..<_>::default() }
+    };
+    let (known, ours) = (Known::default(), ["a", "b"]);
+    assert!(known.meet(&node("ours", ours)) == Kin::Ours);
+    let stranger = node("theirs", ["x", "y"]);
+    assert!(known.meet(&stranger) == Kin::Unsure);
+    assert!(!known.recognizes(&stranger, &map(ours)));
+    assert_eq!(known.recent(), ours);
+    assert!(known.recognizes(&node("restored", ["c", "b"]), &map(["c", "b"])));
 }

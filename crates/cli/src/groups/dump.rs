@@ -172,7 +172,7 @@ impl Dump {
         // A lone store that was closed is not stale, and nor is a copy of it from long ago.
         let stands_alone = self.without_letters || shows_sealed || within == Some(Duration::ZERO);
         ensure!(
-            stands_alone || snapshot.has_node()?,
+            stands_alone || snapshot.has_node()? || groups_of(snapshot.clone())?.awaits_reconcile(),
             "no node runs here, so nothing shows that this directory has the letters that their \
              senders count as arrived: start its node, or add --without-letters"
         );

@@ -320,7 +320,8 @@ impl Load {
         all.loaded += counts.loaded;
         all.unchanged += counts.unchanged;
         all.timers += counts.timers;
-        all.written.insert(receipt.seq);
+        // A commit that puts nothing has the `seq` of an earlier one.
+        all.written.extend((counts.loaded + counts.unchanged > 0).then_some(receipt.seq));
         (all.seq, all.root) = (receipt.root_seq, receipt.root.to_string());
         Ok(())
     }

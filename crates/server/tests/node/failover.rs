@@ -165,8 +165,18 @@ async fn reads_spread_over_followers_only_on_request() {
         barriers() == [0, 6, 0]
     })
     .await;
-    try_join_all(Vec::from_iter((0..1000).map(|_| get()))).await.unwrap();
-    assert!(barriers()[1..].iter().all(|&count| count > 0));
+    // A follower that is late has its reads hedged, and the burst ends before it has counted any.
+    let burst = async || try_join_all(Vec::from_iter((0..1000).map(|_| get()))).await.unwrap();
+    trio.proxy(2).set(Flow::Frozen);
+    burst().await;
+    assert_eq!(barriers()[2], 0);
+    trio.proxy(2).set(Flow::Open);
+    eventually("both followers take some of one burst", async || {
+        barriers();
+        burst().await;
+        barriers()[1..].iter().all(|&count| count > 0)
+    })
+    .await;
 
     trio.proxy(2).set(Flow::Frozen);
     trio.members[1].0.standing.lock().role = Role::Recovering;

@@ -194,3 +194,11 @@ fn a_lone_directory_with_no_node_cannot_show_that_it_has_its_letters() {
     eventually("it has closed", || dump().run().stderr.contains("no node runs here").then_some(()));
     assert_eq!(dump().args(["--without-letters"]).run().success().last()["value"], "v");
 }
+
+#[test]
+fn a_dump_with_ages_is_loaded_over_the_same_keys_when_they_are_younger() {
+    let pool = Pool::start(1);
+    pool.last("put --group=a k v");
+    let line = json!({"key": "k", "value": "v", "age_s": 3600}).to_string();
+    assert_eq!(pool.call("load --group=a").input(line).run().success().last()["unchanged"], 1);
+}
