@@ -18,4 +18,4 @@ The temporary folder is left alone, as it is for unsafe file systems. A schedule
 
 ## What is left
 
-A destination that is itself the mount point, on a third file system, is no longer noticed at its first use. The manual says to name a folder inside the volume.
+A destination that is itself the mount point, on a third file system, was then not noticed. [Bug 1711](../bugs/1711-backup-goes-beneath-a-mount-point-on-a-third-disk.md) brought back two of the tables, `/etc/fstab` and the units, in 25 lines. For a volume that neither names, the manual says to name a folder inside it.
