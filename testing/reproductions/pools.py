@@ -115,26 +115,32 @@ class Pool:
 
 
 class UpgradedPool(Pool):
-    """One of release 0.5.0, which takes no notes. This one does not work beside that, so the first
-    node to start again takes the others and the commands with it."""
+    """One of release 0.5.0, which takes no notes. This one does not work beside that, so when a
+    node is first killed or started again, the others and the commands are upgraded."""
 
     def __init__(self, *flags: object, partitions: int = 2) -> None:
         self.own = rig.use_previous_release("SHARDROOT_0_5")
         super().__init__(*flags, partitions=partitions)
 
+    def kill(self, *nodes: int) -> None:
+        super().kill(*nodes)
+        self.upgrade()
+
     def start(self, *nodes: int) -> None:
-        if self.children and self.own != rig.BIN:
-            running = [n for n, child in self.children.items() if child.poll() is None]
-            for n in running:
-                stop(self.children[n])
-            rig.BIN = self.own
-            super().start(*running)
+        if self.children:
+            self.upgrade()
         super().start(*nodes)
 
-    def upgrade(self, partition: int) -> None:
-        """Restarts a lone node."""
-        stop(self.children[partition])
-        need(not self.start_lone(partition), "an upgraded node takes its disk for an old one")
+    def upgrade(self) -> None:
+        if self.own == rig.BIN:
+            return
+        running = [n for n, child in self.children.items() if child.poll() is None]
+        for n in running:
+            stop(self.children[n])
+        rig.BIN = self.own
+        super().start(*running)
+        for n in (it for it in running if it < len(self.addrs) - 3):
+            need(not accept_old_disks(self.addrs[n], n), "an upgraded node doubts its disk")
 
 
 def chosen_pool(*flags: object, partitions: int = 2) -> Pool:

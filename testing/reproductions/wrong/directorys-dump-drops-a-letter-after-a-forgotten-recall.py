@@ -16,8 +16,6 @@ from pools import UpgradedPool
 from rig import TMP, call, lines, need, run, stop, verdict, within
 
 pool = UpgradedPool(partitions=3).form()
-if "emptied" in sys.argv:
-    pool.upgrade(0)
 sender, receiver = pool.group_in(2, "s"), pool.group_in(1, "r")
 ops = [{"op": "add", "key": "n", "by": 1}]
 
