@@ -65,7 +65,6 @@ impl Permit {
             self.who.is_denied(why);
             return Err(why.into());
         }
-        self.who.commits(commit);
-        Ok(())
+        self.who.commits(commit)
     }
 }

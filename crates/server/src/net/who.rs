@@ -53,7 +53,8 @@ struct Known {
     subject: Option<String>,
     serial: Option<String>,
     is_confined: bool,
-    may_write_all: bool,
+    /// The role that it has for all groups.
+    access: Access,
     /// The last call that was polled or denied, and how often in a row.
     last_call: Mutex<(String, u64)>,
     range_deletes: Mutex<Quota>,
@@ -98,7 +99,11 @@ impl Who {
         Self(Arc::new(Known {
             from,
             is_confined,
-            may_write_all: chain.is_empty() || !is_confined && Access::of(chain) >= Access::Write,
+            access: match chain {
+                [] => Access::Peer,
+                _ if is_confined => Access::None,
+                _ => Access::of(chain),
+            },
             subject,
             serial,
             last_call: Mutex::default(),
@@ -113,7 +118,7 @@ impl Who {
 
     /// Whether it may write every group, and so is trusted with what all of them share.
     pub fn may_write_all(&self) -> bool {
-        self.0.may_write_all
+        self.0.access >= Access::Write
     }
 
     /// Its certificate's subject, if that is so limited.
@@ -181,11 +186,17 @@ impl Who {
     }
 
     /// Logs an erasure, range deletes and changes of rules in `commit`, since each can empty a store.
-    pub fn commits(&self, commit: &Commit) {
+    /// It denies an erasure to all but an admin, since the call alone needs only `write`.
+    pub fn commits(&self, commit: &Commit) -> Result<(), String> {
         let name = commit.group.as_ref().map(|it| &it.name);
         let group = || name.map(|it| format!("group {}", excerpt(it))).unwrap_or_default();
         if commit.is_erasure() {
-            return self.asks(&format!("erase {}", group()));
+            self.0
+                .access
+                .covers(Access::Admin, "an erasure")
+                .inspect_err(|it| self.is_denied(it))?;
+            self.asks(&format!("erase {}", group()));
+            return Ok(());
         }
         for op in &commit.ops {
             if let Op::SetRetention { pattern, after } = op {
@@ -196,6 +207,7 @@ impl Who {
         for letter in &commit.letters {
             letter.ops.iter().for_each(|op| self.deletes(op, Some(&letter.to)));
         }
+        Ok(())
     }
 
     /// Logs a change of a rule, which holds `within` some groups unless that is empty.

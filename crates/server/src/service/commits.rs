@@ -106,7 +106,7 @@ impl Service {
         let commit = request.commit.ok_or(Malformed("a request needs a commit"));
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let mut commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
-        who.commits(&commit);
+        who.commits(&commit).map_err(Status::permission_denied)?;
         let (mut delivery, mut hold_back) = (None, PATIENCE);
         let header = request.header.unwrap_or_default();
         check_meant(header.partition, &commit).map_err(|error| commit_status(&error))?;
@@ -240,13 +240,14 @@ impl Service {
                 if index + 1 == count {
                     own.taken.clock.groups.get_or_init(|| std::mem::take(&mut groups));
                 }
-                let taken = taken.inspect(|()| who.commits(commit));
+                let taken = taken.map_err(invalid);
+                let taken = taken.and_then(|()| who.commits(commit).map_err(CommitError::Invalid));
                 own.taken.posted.note(commit);
                 mark_identity(commit, &who, reached);
                 if receipt_moves(commit) && commit.group.as_ref().is_some_and(|it| it.tenure == 0) {
                     own.follow[index].store(true, Relaxed);
                 }
-                let taken = taken.map_err(invalid).and_then(|()| check_meant(meant, commit));
+                let taken = taken.and_then(|()| check_meant(meant, commit));
                 let taken = taken.and_then(|()| placer.place(commit, seen_seq));
                 let answer = |error| {
                     own.take(position, Err(error));

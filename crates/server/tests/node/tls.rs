@@ -200,6 +200,20 @@ async fn a_missing_role_is_named_and_nothing_is_saved() {
 }
 
 #[tokio::test]
+async fn the_commit_of_an_erasure_needs_the_admin_role() {
+    let site = Site::new();
+    let rig = node(&site.files(Access::Peer)).await;
+    for role in [Access::Write, Access::Admin] {
+        let files = site.files(role);
+        let client = connect(&rig, Some(&files)).await.unwrap();
+        // With no group it goes straight to this store, which then finds it invalid.
+        let erasure = Commit { group: None, ..Commit::erasing(<_>::default()) };
+        let why = client.commit(erasure).await.unwrap_err().to_string();
+        assert_eq!(why.contains("OU=admin"), role == Access::Write, "{why}");
+    }
+}
+
+#[tokio::test]
 async fn both_sides_need_the_same_authority() {
     let (site, other) = (Site::new(), Site::new());
     let rig = node(&site.files(Access::Peer)).await;
