@@ -28,6 +28,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shardroot_types::SURVEYED;
 use shardroot_types::timers::Skew;
 use shardroot_types::{Answer, DEEDS_SHARD, Error, Item, Origin, Page, Reads, Result, Scan, Seq};
 
@@ -38,7 +39,6 @@ use crate::{Fault, Positions, Seat};
 /// The first byte of every record.
 const FORMAT: u8 = 1;
 
-const SURVEYED: &str = "s/";
 pub(crate) const PARTS: &str = "s/part/";
 pub(crate) const DROPPED: &str = "d/";
 pub(crate) const HOLD: &str = "s/hold";

@@ -367,6 +367,12 @@ impl Store {
         self.core.pipeline.deeds_changed()
     }
 
+    /// The same for those of its keys that a pool [surveys](shardroot_types::SURVEYED). A mover
+    /// saves its progress beside them with every commit.
+    pub fn surveyed_changed(&self) -> Seq {
+        self.core.pipeline.surveyed_changed()
+    }
+
     fn check_epoch(&self) -> Result<()> {
         if self.epoch.is_some_and(|epoch| epoch != self.info().epoch) {
             return Err(Error::Unavailable("a forced recovery has started a new epoch".into()));

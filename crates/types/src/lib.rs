@@ -33,7 +33,7 @@ pub use error::{Cause, CommitError, Error, Flaw, Result};
 pub use group::{ALL_LANES, Group, Letter};
 pub use history::{Change, Info, Selection};
 pub use level::{Level, Levels};
-pub use moves::{COPIED, DEEDS_SHARD, Scope};
+pub use moves::{COPIED, DEEDS_SHARD, SURVEYED, Scope};
 pub use pieces::Piece;
 pub use proof::Proof;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned, prefix_end};

@@ -8,6 +8,9 @@ use crate::{Change, Commit, Expect, Op, Seq, ShardId};
 /// version is the *tenure*.
 pub const DEEDS_SHARD: ShardId = 0;
 
+/// The prefix of the keys in that shard which a node keeps in memory: a pool's deeds, and what goes with them.
+pub const SURVEYED: &str = "s/";
+
 /// The prefix of the counters in that shard of what each move has logged. History does not count that.
 pub const COPIED: &str = "h/";
 

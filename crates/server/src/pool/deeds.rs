@@ -35,6 +35,8 @@ thread_local! {
 
 #[derive(Default)]
 pub(crate) struct Deeds {
+    /// Held by the one caller that builds a view, which has every legal hold, for all the others.
+    building: tokio::sync::Mutex<()>,
     view: RwLock<Option<Arc<View>>>,
     pub(super) meter: Arc<Meter>,
     pub(super) agenda: Arc<Agenda>,
@@ -68,9 +70,14 @@ impl Deeds {
     /// Those of a pooled `store`, at its latest root.
     pub async fn refresh(&self, store: &Store, partition: u32) -> Result<Arc<View>, Status> {
         let site = Site { partition, origin: store.info().into() };
-        let seq = store.head().seq.min(store.deeds_changed());
+        let seq = store.head().seq.min(store.surveyed_changed());
         let is_current = |view: &Arc<View>| view.survey.site == site && view.survey.seq >= seq;
-        if let Some(view) = self.view.read().clone().filter(is_current) {
+        let current = || self.view.read().clone().filter(is_current);
+        if let Some(view) = current() {
+            return Ok(view);
+        }
+        let _building = self.building.lock().await;
+        if let Some(view) = current() {
             return Ok(view);
         }
         let (scan, reader) = ([Read::Scan(Survey::scan())], store.clone());

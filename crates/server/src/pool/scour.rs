@@ -22,7 +22,7 @@ pub(super) async fn scour(service: &Arc<Service>) {
         let (Some(view), Some(store)) = (led(service).await, service.replica.store()) else {
             continue;
         };
-        let (site, seq) = (view.survey.site, view.survey.seq);
+        let (site, seq) = (view.survey.site, store.head().seq.min(store.deeds_changed()));
         if clean_at == Some((site, seq)) {
             continue;
         }

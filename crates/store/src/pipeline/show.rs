@@ -9,12 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use shardroot_types::SURVEYED;
+
 use super::Pipeline;
 use super::seal::parts_of;
 use super::state::{Stage, Task};
 use crate::env::Pool;
 use crate::format::batch::{Batch, Part};
-use crate::format::entry;
+use crate::format::entry::{self, LoggedOp};
 use crate::prefetch::prefetch;
 use crate::{DEEDS_SHARD, Seq, ShardId};
 
@@ -26,12 +28,15 @@ pub(super) struct Shown {
     seqs: Box<[Mutex<Seq>]>,
     /// See [`Pipeline::deeds_changed`].
     deeds: AtomicU64,
+    /// See [`Pipeline::surveyed_changed`].
+    surveyed: AtomicU64,
 }
 
 impl Shown {
     /// The trees have the commits up to `last`.
     pub fn new(shards: u32, last: Seq) -> Self {
-        Self { seqs: (0..shards).map(|_| Mutex::new(0)).collect(), deeds: last.into() }
+        let seqs = (0..shards).map(|_| Mutex::new(0)).collect();
+        Self { seqs, deeds: last.into(), surveyed: last.into() }
     }
 }
 
@@ -39,6 +44,11 @@ impl Pipeline {
     /// No commit after this `seq` that a read can see has changed the deeds' shard.
     pub fn deeds_changed(&self) -> Seq {
         self.shown.deeds.load(Ordering::Acquire)
+    }
+
+    /// The same for its [`SURVEYED`] keys, in a pooled store.
+    pub fn surveyed_changed(&self) -> Seq {
+        self.shown.surveyed.load(Ordering::Acquire)
     }
 
     /// The show stage.
@@ -95,6 +105,10 @@ impl Pipeline {
         if skipped < entries.len() {
             if shard == DEEDS_SHARD {
                 self.shown.deeds.fetch_max(*shown, Ordering::Release);
+                let mut ops = entry::entries(&entries[skipped..]).flat_map(entry::Entry::decoded);
+                if self.shared.info.is_pooled() && ops.any(may_change_surveyed) {
+                    self.shown.surveyed.fetch_max(*shown, Ordering::Release);
+                }
             }
             self.shared.tree(shard).append(&self.shared.forest, &entries[skipped..]);
         }
@@ -106,5 +120,14 @@ impl Pipeline {
         // batch that stays has been written, so nothing is left to skip.
         *self.shown.seqs[shard as usize].lock() = 0;
         self.shared.tree(shard).truncate(&self.shared.forest, last_seq);
+    }
+}
+
+fn may_change_surveyed(op: LoggedOp<'_>) -> bool {
+    match op {
+        LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => {
+            key.starts_with(SURVEYED.as_bytes())
+        }
+        _ => true,
     }
 }
