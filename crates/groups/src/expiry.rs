@@ -3,14 +3,17 @@
 //! Each commit carries out one rule in one copy. It depends on the copy's parts and on the rule, so none
 //! follows a seal, a legal hold, or the rule's removal.
 
+mod lanes;
+
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Commit, DEEDS_SHARD, Op, Page, Read, Result, Retention, Scan, Store, Sweep};
 
+use self::lanes::Lanes;
 use crate::edits::Edits;
 use crate::keys::{self, Copy};
 use crate::loads::{self, Pass};
@@ -56,8 +59,9 @@ struct Work {
     shared: BTreeMap<Bytes, Sweep>,
     /// The groups that have [`loads`], each with a pass for each rule that holds there.
     loaded: BTreeMap<Bytes, Vec<Pass>>,
-    /// While the pool's rules go group by group: where the next lies, and what is left of the last.
-    walk: (Bytes, Vec<Sweep>),
+    /// The pool's rules, while they go lane by lane, and the held groups that they have spared.
+    lanes: Vec<Lanes>,
+    held: BTreeSet<Bytes>,
 }
 
 /// What one call of [`Expirer::find`] works with.
@@ -120,6 +124,9 @@ impl Expirer {
                 work.loaded.get_mut(&group_of(pattern)).into_iter().for_each(Vec::clear);
                 continue;
             }
+            if work.copy.holds(pattern, &Positions::all()).is_some() {
+                work.lanes.iter_mut().for_each(Lanes::repeat);
+            }
             work.shared.remove(pattern);
             work.stale.extend(work.own.remove(pattern).map(|_| group_of(pattern)));
         }
@@ -135,8 +142,8 @@ impl Expirer {
 
 impl Work {
     fn new(copy: Copy) -> Self {
-        let (positions, mark, unread, stale, own, shared, loaded, walk) = Default::default();
-        Self { copy, positions, mark, unread, stale, own, shared, loaded, walk }
+        let (positions, mark, unread, stale, own, shared, loaded, lanes, held) = Default::default();
+        Self { copy, positions, mark, unread, stale, own, shared, loaded, lanes, held }
     }
 
     /// Takes in which `positions` it serves.
@@ -146,9 +153,9 @@ impl Work {
         }
         if !self.positions.covers(&positions) {
             self.unread = Some((self.copy.key(b""), 1));
+            self.lanes.iter_mut().for_each(Lanes::start_over);
         }
         self.own.retain(|pattern, _| self.copy.holds(pattern, &positions).is_some());
-        self.walk.1.clear();
         self.loaded
             .retain(|group, _| self.copy.holds(&[group, &b"!"[..]].concat(), &positions).is_some());
         self.positions = positions;
@@ -162,17 +169,16 @@ impl Work {
         let rules = pool.iter().flat_map(|it| &it.value.rules);
         let rules = rules.map(|(pattern, &after)| Retention { pattern: pattern.clone(), after });
         let everyone = copy.key(b"*");
-        if replace(&mut self.shared, copy, &everyone, rules.clone()) {
-            self.walk.1.clear();
-        }
+        replace(&mut self.shared, copy, &everyone, rules.clone());
+        self.choose_lanes(survey, rules.filter(|_| by_group));
 
-        let (mut ages, mut commits) = (None, Vec::new());
-        let mut advance = |sweep: &mut Sweep, pages: &mut usize| -> Result<_> {
-            // Without ages nothing is due.
-            let seq_older_than = |age| {
-                let ages = ages.get_or_insert_with(|| Host::ages(store, copy));
-                ages.as_ref().map_or(0, |ages| ages.seq_older_than(age))
-            };
+        let (ages, mut commits) = (OnceCell::new(), Vec::new());
+        // Without ages nothing is due.
+        let seq_older_than = |age| {
+            let ages = ages.get_or_init(|| Host::ages(store, copy));
+            ages.as_ref().map_or(0, |ages| ages.seq_older_than(age))
+        };
+        let advance = |sweep: &mut Sweep, pages: &mut usize| -> Result<_> {
             // A long search for one rule must not hold up another.
             let mut granted = 1.max(*pages);
             let ops = sweep.advance(store, seq_older_than, &mut granted)?;
@@ -197,24 +203,28 @@ impl Work {
         }
         // A pattern for all groups would reach held ones, and sealed ones, whose feeds would never hear
         // of it.
-        self.walk.1.retain(|it| !survey.legal.cover(&it.rule().pattern));
-        while by_group && !self.shared.is_empty() && *pages > 0 {
-            if let Some(mut sweep) = self.walk.1.pop() {
-                let commit = advance(&mut sweep, pages)?;
-                self.walk.1.extend((commit.is_none() && *pages == 0).then_some(sweep));
-                commits.extend(commit.map(of_the_pool));
-            } else if let Some(group) = self.next_in(store, copy.all_shards(), &self.walk.0)? {
-                let rules =
-                    rules.clone().filter(|_| self.serves(&group) && !survey.legal.cover(&group));
-                self.walk = (past(&group), rules.map(|it| sweep(copy, &group, it)).collect());
-            } else {
-                self.walk.0.clear();
-                break;
-            }
-            *pages = pages.saturating_sub(1);
+        let spares =
+            |group: &[u8]| !serves(copy, &self.positions, group) || survey.legal.cover(group);
+        for lanes in &mut self.lanes {
+            let found = lanes.advance((store, copy), seq_older_than, spares, (pages, seeks));
+            commits.extend(found.into_iter().map(of_the_pool));
         }
         commits.extend(self.find_loaded(slice)?);
         Ok(commits)
+    }
+
+    /// Makes `rules` those that go lane by lane. The same ones keep their progress.
+    fn choose_lanes(&mut self, survey: &Survey, rules: impl Iterator<Item = Retention>) {
+        let mut earlier = std::mem::take(&mut self.lanes);
+        for rule in rules {
+            let kept = earlier.extract_if(.., |it| it.rule == rule).next();
+            self.lanes.push(kept.unwrap_or_else(|| Lanes::new(rule)));
+        }
+        let held = survey.legal.at(self.copy, &self.positions).map(|it| it.name.clone());
+        let before = std::mem::replace(&mut self.held, BTreeSet::from_iter(held));
+        if !before.is_subset(&self.held) {
+            self.lanes.iter_mut().for_each(Lanes::start_over);
+        }
     }
 
     /// The commits that delete loaded keys, which are older than their versions.
@@ -265,8 +275,7 @@ impl Work {
         }
         while let Some((start, cost)) = self.unread.take_if(|_| *seeks > 0) {
             *seeks = seeks.saturating_sub(cost);
-            let shard = self.copy.first_shard;
-            let group = self.next_in(store, shard..shard + 1, &start)?;
+            let group = self.next_in(store, self.copy.first_shard, &start)?;
             let keyless = start..group.clone().unwrap_or_else(|| self.copy.key(b"~"));
             self.own.extract_if(keyless, |_, _| true).for_each(drop);
             if let Some(group) = group {
@@ -278,7 +287,7 @@ impl Work {
     }
 
     fn read(&mut self, store: &Store, group: &[u8]) -> Result<()> {
-        if self.serves(group) {
+        if serves(self.copy, &self.positions, group) {
             replace(&mut self.own, self.copy, group, rules_of(store, self.copy, group)?);
             let (first, group) = (loads::scan(self.copy, group).limit(1), group_of(group));
             // A load starts the clock.
@@ -291,19 +300,11 @@ impl Work {
         Ok(())
     }
 
-    fn serves(&self, group: &[u8]) -> bool {
-        self.copy.holds(&[group, b"!"].concat(), &self.positions).is_some()
-    }
-
-    /// The first group with a key in `shards` from `start` on.
-    fn next_in(&self, store: &Store, shards: Range<u32>, start: &Bytes) -> Result<Option<Bytes>> {
-        let mut firsts = Vec::new();
-        for shard in shards {
-            let all = Scan::prefix(shard, self.copy.key(b""));
-            let next = Scan { start: start.max(&all.start).clone(), limit: 1, ..all };
-            firsts.extend(store.scan(next)?.entries.pop().map(|it| group_of(&it.key)));
-        }
-        Ok(firsts.into_iter().min())
+    /// The first group with a key in `shard` from `start` on.
+    fn next_in(&self, store: &Store, shard: u32, start: &Bytes) -> Result<Option<Bytes>> {
+        let all = Scan::prefix(shard, self.copy.key(b""));
+        let next = Scan { start: start.max(&all.start).clone(), limit: 1, ..all };
+        Ok(store.scan(next)?.entries.pop().map(|it| group_of(&it.key)))
     }
 }
 
@@ -351,24 +352,25 @@ fn listed(rules: BTreeMap<Bytes, Duration>) -> Vec<Retention> {
     rules.into_iter().map(|(pattern, after)| Retention { pattern, after }).collect()
 }
 
-/// Makes `rules` those of `group` among `sweeps`, and says whether any has gone or changed. The others
-/// keep their progress.
+/// Makes `rules` those of `group` among `sweeps`. The same ones keep their progress.
 fn replace(
     sweeps: &mut BTreeMap<Bytes, Sweep>,
     copy: Copy,
     group: &[u8],
     rules: impl IntoIterator<Item = Retention>,
-) -> bool {
+) {
     let span = Bytes::copy_from_slice(group)..past(group);
-    let (mut old, mut kept) = (BTreeMap::from_iter(sweeps.extract_if(span, |_, _| true)), 0);
-    let count = old.len();
+    let mut old = BTreeMap::from_iter(sweeps.extract_if(span, |_, _| true));
     for new in rules.into_iter().map(|rule| sweep(copy, group, rule)) {
         let same = old.remove(&new.rule().pattern).filter(|old| old.rule() == new.rule());
-        kept += usize::from(same.is_some());
         let sweep = same.unwrap_or(new);
         sweeps.insert(sweep.rule().pattern.clone(), sweep);
     }
-    kept < count
+}
+
+/// Whether the stored `group` is at `positions` of `copy`.
+fn serves(copy: Copy, positions: &Positions, group: &[u8]) -> bool {
+    copy.holds(&[group, b"!"].concat(), positions).is_some()
 }
 
 /// The start of a stored key or pattern that names its copy and group.

@@ -18,7 +18,7 @@ use crate::catalog::Catalog;
 use crate::ledger::Ledger;
 use crate::shared::Shared;
 use crate::tree::Found;
-use crate::{Error, Op, Scan, Seq, ShardId};
+use crate::{Bytes, Error, Op, Scan, Seq, ShardId};
 
 /// A rule has this many passes in the length of its age, and at most one a second.
 const PASSES_PER_AGE: u32 = 64;
@@ -34,6 +34,16 @@ const SLOTS_PER_SEARCH: usize = 16;
 /// The least time from the start of one of a rule's passes to the next.
 pub(crate) fn gap(rule: &Retention) -> Duration {
     (rule.after / PASSES_PER_AGE).max(SHORTEST_GAP)
+}
+
+/// Deletes the keys of `pattern` that are older than `before_seq`. A plain prefix is a range, whose tables
+/// can go unread.
+pub(crate) fn operation(shard: ShardId, pattern: Bytes, before_seq: Seq) -> Op {
+    if pattern::prefix(&pattern) != pattern {
+        return Op::Expire { shard, pattern, before_seq };
+    }
+    let Scan { start, end, .. } = Scan::prefix(shard, pattern);
+    Op::DeleteRange { shard, start, end, before_seq: Some(before_seq) }
 }
 
 /// When each shard last changed, as of the last saved commit.
@@ -264,14 +274,8 @@ impl Passes {
         }
     }
 
-    /// A plain prefix is a range, whose tables can go unread.
     fn operation(&self, shard: ShardId) -> Op {
-        let (pattern, before_seq) = (self.rule.pattern.clone(), self.before_seq);
-        if pattern::prefix(&pattern) != pattern {
-            return Op::Expire { shard, pattern, before_seq };
-        }
-        let Scan { start, end, .. } = Scan::prefix(shard, pattern);
-        Op::DeleteRange { shard, start, end, before_seq: Some(before_seq) }
+        operation(shard, self.rule.pattern.clone(), self.before_seq)
     }
 }
 

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::retention::{Passes, Retention, Saved, gap};
+use crate::retention::{Passes, Retention, Saved, gap, operation, pattern};
 use crate::shared::Part;
-use crate::{Error, Op, Result, Seq, ShardId, Store};
+use crate::tree::{Found, Oldest};
+use crate::{Bytes, Error, Op, Result, Seq, ShardId, Store};
 
 /// Enough for a version of each of 512 shards, and so for 32 long searches.
 const SLOTS: usize = 512;
@@ -15,6 +16,33 @@ impl Store {
     pub fn retention(&self) -> Result<Vec<Retention>> {
         let core = self.core.enter().ok_or_else(Error::closed)?;
         Ok(core.rules_at(self.head().seq)?.rules())
+    }
+
+    /// Reads a page of `shard` from `start` on, for the first key of `pattern` with one of these `versions`.
+    /// It may find one with a lower. It gives where it stopped, and whether that is such a key, or else
+    /// nothing if there is none.
+    pub fn seek_due(
+        &self,
+        (shard, start): (ShardId, &[u8]),
+        pattern: &[u8],
+        versions: Range<Seq>,
+    ) -> Result<Option<(Bytes, bool)>> {
+        let shared = self.core.enter().ok_or_else(Error::closed)?;
+        let mut search =
+            Oldest::new(pattern::prefix(pattern), versions.start, versions.end - 1).in_order(start);
+        let is_of_the_kind = |key: &[u8]| pattern::matched(pattern, key).is_some();
+        let bounds = (versions.end, shared.visible.load().seq);
+        let found =
+            shared.tree(shard).seek_oldest(&shared.forest, &mut search, &is_of_the_kind, bounds);
+        let found = found.inspect_err(|error| {
+            tracing::warn!(shard, %error, "retention passed over a shard, and will try again");
+            shared.report(error);
+        });
+        let is_due = match found? {
+            Some(Found::NoneBelow(_)) => return Ok(None),
+            found => found.is_some(),
+        };
+        Ok(search.stop().map(|key| (Bytes::copy_from_slice(key), is_due)))
     }
 }
 
@@ -36,6 +64,16 @@ impl Sweep {
             found: Vec::new(),
             next_look: Duration::ZERO,
         }
+    }
+
+    /// The least time from the start of one of a `rule`'s passes to the next.
+    pub fn gap(rule: &Retention) -> Duration {
+        gap(rule)
+    }
+
+    /// What it would give for a `shard` that has a key of `pattern` from before that `seq`.
+    pub fn operation(shard: ShardId, pattern: Bytes, before_seq: Seq) -> Op {
+        operation(shard, pattern, before_seq)
     }
 
     /// Its rule.

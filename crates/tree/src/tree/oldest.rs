@@ -44,6 +44,17 @@ impl Oldest {
         let rest = Span { start: Edge::before(prefix), end: Edge::after_prefix(prefix.into()) };
         Self { from, rest, lowest: head + 1, has_begun: false }
     }
+
+    /// The same from `start` on. It passes the keys strictly in order, so it stops at the first that it wants.
+    pub fn in_order(mut self, start: &[u8]) -> Self {
+        self.rest.start = self.rest.start.max(Edge::before(start));
+        Self { has_begun: true, ..self }
+    }
+
+    /// The key that it has stopped at.
+    pub fn stop(&self) -> Option<&[u8]> {
+        self.rest.start.key().map(|it| &it[..])
+    }
 }
 
 impl Tree {

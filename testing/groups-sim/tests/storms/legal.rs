@@ -583,3 +583,44 @@ fn the_largest_values_are_preserved_whole_and_their_timers_take_turns() {
     legal.wait(&mut storm);
     assert_eq!([legal.last.live.len(), legal.last.preserved.len()], [0, 5]);
 }
+
+#[test]
+fn the_pools_rule_costs_a_held_groups_neighbours_only_what_they_have_due() {
+    let (mut storm, mut legal) = held();
+    let Owner { store, survey, seat, deed } = legal.find(&storm).unwrap();
+    let names = (0..).map(|it: u32| Group::new(it.to_string()));
+    let near = names.filter(|it| deed.value.positions.contains(Position::of(&it.name)));
+    for group in near.take(2000) {
+        let mut commit = Commit::new().put(0, "typing/1", "").put(0, "m/1", "");
+        let group = (&group, Position::of(&group.name));
+        Translator::default().commit(group, Some(&seat), &mut commit).unwrap();
+        store.submit(commit, |it| _ = it.unwrap());
+    }
+    legal.must(&mut storm, Commit::new().put(1, "typing/1", "held"));
+    storm.finish(async |pool| pool.retain(&"typing/".into(), Some(SECOND)).await.unwrap());
+    storm.world.run_for(5 * SECOND);
+    let mut expirer = Expirer::default();
+    for _ in 0..2 {
+        let found = expirer.find(&store, &survey, |_| false).unwrap();
+        for commit in found.into_iter().flat_map(Result::unwrap) {
+            store.submit(commit, |it| _ = it.unwrap());
+        }
+        storm.world.run_for(SECOND / 5);
+    }
+    let all = seat.copy.all_shards().flat_map(|it| store.scan(Scan::all(it)).unwrap().entries);
+    let keys = Vec::from_iter(all.map(|it| it.key));
+    let count = |end: &[u8]| keys.iter().filter(|it| it.ends_with(end)).count();
+    assert_eq!([count(b"/typing/1"), count(b"/m/1")], [1, 2000]);
+}
+
+#[test]
+fn a_movers_progress_outdates_no_view_of_the_holds() {
+    let (mut storm, mut legal) = held();
+    let store = legal.find(&storm).unwrap().store;
+    let (set, progress) = (store.head().seq, Commit::new().put(0, Stage::key(7), ""));
+    let saved = store.commit(progress.add(0, "h/7", 1)).unwrap().seq;
+    assert_eq!([store.surveyed_changed(), store.deeds_changed()], [set, saved]);
+    store.commit(Commit::new().delete(0, Stage::key(7))).unwrap();
+    legal.hold(&mut storm, false);
+    assert_eq!(store.surveyed_changed(), store.head().seq);
+}
