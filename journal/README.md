@@ -102,6 +102,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [group-retention](groups/group-retention.md) | Retention, erasure and observers by group |
 | [timers](groups/timers.md) | Deletes that a commit schedules, the partition's clock, and ages in a group |
 | [legal-holds](groups/legal-holds.md) | Preserving what a held group deletes, and what an erasure can prove |
+| [holds-that-users-cannot-tell](groups/holds-that-users-cannot-tell.md) | Range deletes, counters, retries and rules under a hold |
 | [letters](groups/letters.md) | Letters between groups, limited certificates, and appended keys |
 | [kept-letters](groups/kept-letters.md) | A sender keeps a letter until its receiver cannot lose it |
 | [moves](groups/moves.md) | Moving keys between stores with their versions and receipts |

@@ -1,6 +1,6 @@
 # Legal holds
 
-**Problem.** A team that tried the product as a messaging platform could not adopt it: an edit, a delete, a timer or the pool's rule could destroy what a court had ordered kept. [The manual](../../docs/building/holds.md) has what is promised.
+**Problem.** A team that tried the product as a messaging platform could not adopt it: an edit, a delete, a timer or the pool's rule could destroy what a court had ordered kept. [The manual](../../docs/building/holds.md) has what is promised. Range deletes, counters and the pool's rules [have changed since](holds-that-users-cannot-tell.md).
 
 ## Who knows that a group is held
 
