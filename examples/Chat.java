@@ -29,8 +29,10 @@ public class Chat {
             try {
                 var response = HTTP.send(post.uri(at(tries, "/v1/apply")).build(), HttpResponse.BodyHandlers.ofString());
                 var result = Json.parse(response.body());
-                if (response.statusCode() == 200) return result;
-                if (!result.get("error").equals("unknown") || response.statusCode() == 403) {
+                if (response.statusCode() == 200 && result.containsKey("root")) return result;
+                // Any other answer is unknown, also a load balancer's own.
+                boolean isFinal = Arrays.asList("invalid", "conflict", "refused").contains(result.get("error"));
+                if (isFinal || response.statusCode() == 403) {
                     throw new IllegalStateException(result.get("error") + ": " + result.get("message"));
                 }
             } catch (IOException noAnswer) {
@@ -80,7 +82,8 @@ public class Chat {
     }
 
     static BufferedReader lines(InputStream stream) {
-        return new BufferedReader(new InputStreamReader(stream, UTF_8));
+        // An error with no body has no stream.
+        return new BufferedReader(new InputStreamReader(stream == null ? InputStream.nullInputStream() : stream, UTF_8));
     }
 
     /** Appended keys rise, so one that is not higher has been shown. */

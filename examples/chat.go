@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -23,9 +24,9 @@ type object = map[string]any
 
 // A result, a line of a feed, or an operation in one.
 type line struct {
-	Error, Message, Cursor, Op, Key, Value string
-	Appended                               []string
-	Ops                                    []line
+	Error, Message, Root, Cursor, Op, Key, Value string
+	Appended                                     []string
+	Ops                                          []line
 }
 
 var gateways []string
@@ -44,10 +45,12 @@ func commit(request object) (line, error) {
 			err = json.NewDecoder(response.Body).Decode(&result)
 			response.Body.Close()
 		}
-		if err == nil && result.Error == "" {
+		if err == nil && response.StatusCode == http.StatusOK && result.Root != "" {
 			return result, nil
 		}
-		if err == nil && (result.Error != "unknown" || response.StatusCode == http.StatusForbidden) {
+		// Any other answer is unknown, also a load balancer's own.
+		isFinal := slices.Contains([]string{"invalid", "conflict", "refused"}, result.Error)
+		if err == nil && (isFinal || response.StatusCode == http.StatusForbidden) {
 			return result, fmt.Errorf("%s: %s", result.Error, result.Message)
 		}
 		time.Sleep(200 * time.Millisecond)

@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 import pytest
 
-from conftest import SHARDROOT, Cluster, Processes, eventually, run
+from conftest import EXAMPLES, SHARDROOT, Cluster, Processes, eventually, run
 from gateways import JSON, Gateway, answer, head
 from test_grants import pool  # noqa: F401
 
@@ -86,6 +86,36 @@ def test_a_feed_gives_lines_as_they_come_and_resumes_from_its_cursor(pooled):
     assert "fed" in {it.get("group") for it in gateway.watch("groups&snapshot&no_follow")[1]}
 
 
+def test_a_cursor_of_any_length_can_be_posted(pooled):
+    gateway = pooled[1]
+    cursor = gateway.watch("groups&no_follow")[1][-1]["cursor"]
+    seq = gateway.apply(post("posted"))[1]["seq"]
+    status, text = gateway.call("POST", "/v1/watch?groups&no_follow", cursor + " " * 100_000, {})
+    lines = map(json.loads, text.splitlines())
+    assert (status, [it["seq"] for it in lines if "ops" in it]) == (200, [seq])
+
+
+def test_the_manual_and_the_specification_have_each_op_of_a_feed(pooled):
+    gateway, manual = pooled[1], (EXAMPLES.parent / "docs/building/feeds.md").read_text()
+    cursor = gateway.watch("group=ops&no_follow")[1][-1]["cursor"]
+    ops = [
+        {"op": "put", "key": "k", "value_base64": "/w=="},
+        {"op": "delete", "key": "k"},
+        {"op": "delete_range", "prefix": "🍿", "before_seq": 1},
+        {"op": "delete_range", "start": "", "end": None},
+        {"op": "expire", "keys": "m/", "before_seq": 1},
+    ]
+    assert gateway.apply({"group": "ops", "ops": ops})[0] == 200
+    lines = gateway.watch(f"group=ops&no_follow&from={quote(cursor)}")[1]
+    [fed] = (it["ops"] for it in lines if "ops" in it)
+    schemas = json.loads(gateway.call("GET", "/openapi.json")[1])["components"]["schemas"]
+    fields = schemas["FeedOp"]["properties"]
+    assert len(fed) == len(ops)
+    for op in fed:
+        assert f'{{"op":"{op["op"]}"' in manual and op["op"] in fields["op"]["enum"]
+        assert all(it in fields and f'"{it.removesuffix("_base64")}"' in manual for it in op)
+
+
 def test_a_plain_partition_is_served_too(plain, node):
     assert plain.apply(PUT, "?partition=0")[0] == 200
     assert plain.apply(GET) == (200, {"value": "v", "version": 1})
@@ -117,7 +147,8 @@ def test_mistakes_are_named(plain, tmp_path):
         assert (status, failure["error"]) == (400, "invalid"), query
     for body in [b"", b"[]", b"{", b"\xff", b'{"ops":[]}{"ops":[]}', b'{"ops":[],"iff":[]}']:
         assert plain.apply(body)[0] == 400, body
-    assert plain.call("GET", "/v1/apply")[0] == plain.call("POST", "/v1/watch")[0] == 405
+    assert plain.call("GET", "/v1/apply")[0] == plain.call("PUT", "/v1/watch")[0] == 405
+    assert plain.call("POST", "/v1/watch?from=0", "0")[0] == 400
     assert plain.call("GET", "/v2")[0] == 404
 
 

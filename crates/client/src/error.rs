@@ -80,7 +80,9 @@ impl From<Status> for Error {
         match status.code() {
             Code::InvalidArgument => Error::Invalid(message),
             Code::PermissionDenied | Code::Unauthenticated => Error::Denied(message),
-            Code::OutOfRange => Error::TooOld(message),
+            // A cause is a message's first word. gRPC gives this code to a large request too.
+            Code::OutOfRange if message.starts_with("too_old") => Error::TooOld(message),
+            Code::OutOfRange => Error::Invalid(message),
             Code::FailedPrecondition | Code::DataLoss => Error::Failed(message),
             Code::Unimplemented => Error::Failed(format!(
                 "the server does not know this call: check its address and release {message}"
@@ -115,4 +117,11 @@ fn a_move_is_told_from_other_failures_across_the_wire() {
     assert!(Error::retired().is_moved());
     assert!(!Error::from(shardroot_types::Error::Unavailable("moved".into())).is_moved());
     assert!(!Error::from(Status::data_loss("a file was moved")).is_moved());
+}
+
+#[test]
+fn a_request_that_is_too_large_is_not_too_old() {
+    let too_old = Error::from(shardroot_types::Error::TooOld { oldest: 1 });
+    let too_large = Error::from(Status::out_of_range("decoded message length too large"));
+    assert!(matches!((too_old, too_large), (Error::TooOld(_), Error::Invalid(_))));
 }

@@ -200,6 +200,12 @@ impl Known {
         self.cluster.lock().nonce
     }
 
+    /// Whether any node has answered, so that the client's addresses are right.
+    pub fn has_met_a_node(&self) -> bool {
+        let cluster = self.cluster.lock();
+        !(cluster.members.is_empty() && cluster.map.partitions.is_empty())
+    }
+
     pub fn map(&self) -> Arc<pb::PartitionMap> {
         self.cluster.lock().map.clone()
     }

@@ -69,11 +69,12 @@ impl From<Note> for pb::PoolNote {
                 with(Kind::Expired(positions.to_string()), change)
             }
             Note::Owned(deed) => bare(Kind::Owned(deed.into())),
-            Note::Sealed { positions, id, target, .. } => bare(Kind::Sealed(pb::Seal {
+            Note::Sealed { positions, copy, id, target, .. } => bare(Kind::Sealed(pb::Seal {
                 positions: positions.to_string(),
                 r#move: id,
                 partition: target.partition,
                 origin: Cursor::at(target.origin, 0).to_string(),
+                copy,
             })),
             Note::Left { positions, .. } => bare(Kind::Left(positions.to_string())),
         }
@@ -96,9 +97,9 @@ impl TryFrom<pb::PoolNote> for Note {
             }
             Kind::Expired(it) => Self::Expiry { positions: parse_positions(&it)?, change },
             Kind::Owned(deed) => Self::Owned(deed.try_into()?),
-            Kind::Sealed(pb::Seal { positions, r#move: id, partition, origin }) => {
+            Kind::Sealed(pb::Seal { positions, r#move: id, partition, origin, copy }) => {
                 let target = parse_site(partition, &origin)?.0;
-                Self::Sealed { seq, positions: parse_positions(&positions)?, id, target }
+                Self::Sealed { seq, positions: parse_positions(&positions)?, copy, id, target }
             }
             Kind::Left(it) => Self::Left { seq, positions: parse_positions(&it)? },
         })

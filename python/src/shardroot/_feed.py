@@ -1,5 +1,6 @@
 """The change feed."""
 
+import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from typing import Any, Generic, NoReturn, TypeVar
 
@@ -36,12 +37,17 @@ class Following(Generic[Batch]):
 
 
 class AsyncBatches(AsyncGenerator[Batch, None]):
-    """A feed that outlives a cancelled wait, which would end a real generator in silence."""
+    """A feed that outlives a cancelled wait, which would end a real generator in silence.
+
+    The request that was under way goes on, and the next wait gets its batch. So however short the
+    waits are, the feed gets on.
+    """
 
     def __init__(self, feed: Following[Batch], fetch: Callable[[], Awaitable[Batch]]) -> None:
         self._feed: Following[Batch] = feed
         self._fetch: Callable[[], Awaitable[Batch]] = fetch
         self._is_closed = self._is_waiting = False
+        self._request: asyncio.Future[Batch] | None = None
 
     async def asend(self, value: None) -> Batch:
         if self._is_closed:
@@ -50,16 +56,37 @@ class AsyncBatches(AsyncGenerator[Batch, None]):
             raise RuntimeError("another task is already waiting for this feed")
         self._is_waiting = True
         try:
-            return self._feed.note(await self._fetch())
-        except BaseException:
-            self._feed.hang_up()
-            raise
+            request = self._next_request()
+            if not request.done():
+                await asyncio.wait([request])
         finally:
             self._is_waiting = False
+        if request.cancelled() or request.exception():
+            self._hang_up()
+        self._request = None
+        if self._is_closed:
+            raise StopAsyncIteration
+        return self._feed.note(request.result())
+
+    def _next_request(self) -> asyncio.Future[Batch]:
+        old = self._request
+        if old and (old.cancelled() or old.get_loop() is not asyncio.get_running_loop()):
+            self._hang_up()
+        if self._request is None:
+            self._request = asyncio.ensure_future(self._fetch())
+            # Nobody may come for its error.
+            self._request.add_done_callback(lambda it: it.cancelled() or it.exception())
+        return self._request
+
+    def _hang_up(self) -> None:
+        request, self._request = self._request, None
+        if request and not request.get_loop().is_closed():
+            request.cancel()
+        self._feed.hang_up()
 
     async def athrow(self, typ: Any, val: Any = None, tb: Any = None) -> NoReturn:
         self._is_closed = True
-        self._feed.hang_up()
+        self._hang_up()
         raise val or typ
 
 

@@ -31,7 +31,7 @@ use crate::json::Failure;
 
 /// The most that a connection holds: a request's head, and TLS's buffers.
 pub const BYTES: usize = HEAD_BYTES + (32 << 10);
-/// The cursor of a feed of 500 partitions fits.
+/// A longer cursor than this holds must be posted.
 const HEAD_BYTES: usize = 64 << 10;
 /// For a handshake, for a request's head, and for its body.
 pub const PATIENCE: Duration = Duration::from_secs(10);

@@ -80,6 +80,7 @@ impl Gateway {
     pub fn new(client: Client, settings: Settings) -> Arc<Self> {
         let [lasting, passing] = [(); 2].map(|()| Room::new(settings.memory / 2));
         let (partitions, metrics, stopping, drained) = Default::default();
+        client.serve_strangers();
         watch::count_batches(&client, passing.clone());
         let seats = shardroot_store::connection_limit();
         Arc::new(Self {
@@ -156,7 +157,8 @@ impl Gateway {
             _ => return Trouble::invalid(PATHS).with_status(StatusCode::NOT_FOUND).into(),
         };
         let is_probe = request.method() == Method::HEAD && !call.touches_keys();
-        if request.method() != method && !is_probe {
+        let posts_cursor = call == Call::Watch && request.method() == Method::POST;
+        if request.method() != method && !is_probe && !posts_cursor {
             let trouble = Trouble::invalid(format!("this path takes only {method}"));
             let mut reply = Reply::from(trouble.with_status(StatusCode::METHOD_NOT_ALLOWED));
             reply.headers_mut().insert(ALLOW, HeaderValue::from_static(method));
@@ -196,8 +198,7 @@ impl Gateway {
             Call::Apply => self.apply(request, permit, (entrance, seated())).await?,
             Call::Watch => {
                 seated()?;
-                let query = request.uri().query().unwrap_or_default();
-                Box::pin(self.watch(query, permit)).await?
+                Box::pin(self.watch(request, permit)).await?
             }
             Call::OpenApi => reply::whole(StatusCode::OK, JSON, OPEN_API),
             Call::Metrics => reply::whole(StatusCode::OK, OPEN_METRICS, self.render_metrics()),

@@ -1,4 +1,4 @@
-//! `GET /v1/watch`
+//! `GET /v1/watch`, and the same as a `POST` of a cursor that no URL could hold.
 //!
 //! The status waits for the feed's first lines, so a feed that cannot start has an error's. One that
 //! fails later ends with that error as its last line.
@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Either, StreamBody};
-use hyper::Response;
-use hyper::body::Frame;
+use hyper::body::{Frame, Incoming};
 use hyper::header::CONTENT_TYPE;
+use hyper::{Method, Request, Response};
 use serde::Serialize;
 use shardroot_client::{Client, Error};
 use shardroot_server::Permit;
@@ -22,16 +22,18 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Gateway;
 use super::query::Query;
 use super::reply::{self, Reply, Trouble};
 use super::room::{Buffer, Full, Room};
+use super::{Gateway, upload};
 use crate::commands::restore::parse_time;
 use crate::commands::watch::{Start, Wanted, follow};
 use crate::output::Sink;
 
 /// A feed's own state, and its share of a connection to a node.
 const FEED_BYTES: usize = 32 << 10;
+/// A feed holds about so many times its cursor's text.
+const CURSOR_COPIES: usize = 4;
 /// A batch up to this size is part of that. So a full room ends no quiet feed.
 const SMALL_BATCH: usize = 8 << 10;
 /// A snapshot whose caller has taken nothing for this long also holds all that a node may send ahead.
@@ -58,12 +60,22 @@ struct Chunks {
 impl Gateway {
     pub(super) async fn watch(
         self: &Arc<Self>,
-        query: &str,
+        request: Request<Incoming>,
         permit: &Permit,
     ) -> Result<Reply, Trouble> {
-        let (wanted, partition) = parse(Query::new(query))?;
+        let (mut wanted, partition) = parse(Query::new(request.uri().query().unwrap_or_default()))?;
         permit.check(Right::Read, wanted.group.as_ref()).map_err(Trouble::denied)?;
-        let (client, held) = (self.client_of(partition).await?, self.lasting.take(FEED_BYTES)?);
+        let mut bytes = FEED_BYTES;
+        if request.method() == Method::POST {
+            if !wanted.groups || wanted.from.is_some() {
+                return Err(Trouble::invalid("a POST needs `groups`, and has `from` as its body"));
+            }
+            let (text, _held) = upload::receive(request.into_body(), Ok(&self.passing)).await?;
+            let from = Start::parse(String::from_utf8_lossy(&text).trim());
+            wanted.from = Some(from.map_err(|why| Trouble::invalid(format!("the body: {why}")))?);
+            bytes += CURSOR_COPIES * text.len();
+        }
+        let (client, held) = (self.client_of(partition).await?, self.lasting.take(bytes)?);
         let ((sender, mut receiver), this) = (mpsc::channel(1), self.clone());
         let (room, lines) = (this.passing.clone(), this.passing.buffer());
         let asked = (permit.clone(), wanted.group.clone());

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryFutureExt};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use shardroot_groups::Positions;
 use shardroot_groups::feed::{
-    Answer, Event, Feed, Note, Passed, PoolCursor, Question, Source, Waypoint,
+    Answer, Deed, Event, Feed, Note, Passed, PoolCursor, Question, Seal, Source, Waypoint,
 };
 use shardroot_groups::records::Site;
 use shardroot_wire::pb::feeds_client::FeedsClient;
@@ -32,6 +32,10 @@ const HEARTBEAT: Duration = Duration::from_millis(250);
 const SEARCH_PAUSE: Duration = Duration::from_millis(250);
 /// The most dumps at once. Each pins files until the consumer has read it.
 const DUMPS: usize = 4;
+/// The most intervals of positions in a request. Each takes 26 bytes, and a node takes 256 KiB.
+const INTERVALS: usize = 4096;
+/// How long a move's target may keep a feed waiting, before the source is asked too.
+const SEAL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The commits of every group, or of one. It never ends, and goes on through moves and failovers.
 pub struct GroupWatch {
@@ -156,17 +160,22 @@ impl Nodes {
         let only = match question {
             Question::Partitions { again } => Answer::Partitions(self.partitions(again).await?),
             Question::Find { partition, positions, dumps } => {
-                let (route, sight) = match self.look(partition, self.request(&positions)).await {
+                let asked = self.request(&at_least(&positions));
+                let (route, sight) = match self.look(partition, asked).await {
                     Err(error) if error == Error::retired() => return Ok(stream::empty().boxed()),
                     found => found?,
                 };
-                if dumps && !sight.deeds.is_empty() {
-                    return self.dump_in_turn(&route, &positions).await;
+                let deeds: Vec<Deed> = parse_all(sight.deeds.clone())?;
+                let served = Positions::from_iter(deeds.iter().map(|it| &it.positions));
+                // The feed asks again for what a dump leaves out.
+                let own = at_most(&served.common(&positions));
+                if dumps && !own.is_empty() {
+                    return self.dump_in_turn(&route, &own).await;
                 }
                 self.deeds(partition, sight)?
             }
             Question::Follow { site, after, copy } => return self.follow(site, after, copy).await,
-            Question::Outcome { site, id } => self.outcome(site, id).await?,
+            Question::Outcome { site, id, seal } => self.outcome(site, id, seal).await?,
         };
         Ok(stream::iter([Ok(only)]).boxed())
     }
@@ -276,7 +285,44 @@ impl Nodes {
         Ok(stream::iter([Ok(Answer::Head(head))]).chain(rest).boxed())
     }
 
-    async fn outcome(&self, site: Site, id: u64) -> Result<Answer> {
+    /// Only the target can say that a move was taken, but the source's history shows a cancellation too.
+    async fn outcome(&self, target: Site, id: u64, seal: Seal) -> Result<Answer> {
+        let thaw = async {
+            sleep(SEAL_PATIENCE).await;
+            self.finds_thaw(seal, true).await
+        };
+        let told = tokio::select! {
+            told = self.outcome_at(target, id) => told,
+            Ok(true) = thaw => return Ok(Answer::Cancelled),
+        };
+        let is_forgotten = matches!(told, Ok(Answer::Recovered) | Err(Error::TooOld(_)));
+        if is_forgotten && timeout(ASK_TIMEOUT, self.finds_thaw(seal, false)).await == Ok(Ok(true))
+        {
+            return Ok(Answer::Cancelled);
+        }
+        told
+    }
+
+    /// Whether the source has thawed `seal`. If it `waits`, it reads on past the source's present.
+    async fn finds_thaw(&self, seal: Seal, waits: bool) -> Result<bool> {
+        // Any group's stream has the steps of its copy, and little else.
+        let name = self.group.as_ref().map_or("-".into(), |it| it.name.clone());
+        let nodes = Self { group: Some(Group::new(name)), ..self.clone() };
+        let (mut answers, mut head) = (nodes.follow(seal.site, seal.seq, seal.copy).await?, 0);
+        while let Some(answer) = answers.try_next().await? {
+            match answer {
+                Answer::Head(seq) => head = seq,
+                Answer::Notes { notes, .. } if notes.iter().any(|it| seal.is_thawed_by(it)) => {
+                    return Ok(true);
+                }
+                Answer::Notes { reached, .. } if waits || reached < head => {}
+                _ => break,
+            }
+        }
+        Ok(false)
+    }
+
+    async fn outcome_at(&self, site: Site, id: u64) -> Result<Answer> {
         let mut pause = Backoff::default();
         loop {
             return Ok(match self.look_at(site, Some(id)).await?.map(|it| it.1.outcome) {
@@ -367,6 +413,19 @@ impl Nodes {
     }
 }
 
+/// All of `positions`, and others if a request could not hold just those.
+fn at_least(positions: &Positions) -> Positions {
+    match positions.intervals().nth(INTERVALS) {
+        Some(_) => Positions::from_iter([positions.hull()]),
+        None => positions.clone(),
+    }
+}
+
+/// As many of `positions` as a request can hold.
+fn at_most(positions: &Positions) -> Positions {
+    positions.intervals().take(INTERVALS).collect()
+}
+
 fn changed_by(note: &Note) -> Option<Positions> {
     match note {
         Note::Commit { position, .. } => Some((*position).into()),
@@ -388,4 +447,12 @@ fn of_partition(error: Error, partition: u32) -> Error {
 
 fn rpc(node: &Node) -> FeedsClient<Channel> {
     FeedsClient::new(node.line.channel.clone()).max_decoding_message_size(usize::MAX)
+}
+
+#[test]
+fn a_request_holds_positions_however_scattered() {
+    let all = Positions::from_iter((0..20_000).map(|it| 2 * it..2 * it + 1));
+    let [more, fewer] = [at_least(&all), at_most(&all)];
+    assert!(more.covers(&all) && all.covers(&fewer) && !fewer.is_empty());
+    assert!([more, fewer].iter().all(|it| it.to_string().len() < 128 << 10));
 }

@@ -4,6 +4,7 @@ use shardroot_groups::feed::{Entries, Event};
 use shardroot_groups::{Position, Positions};
 use shardroot_types::retention::pattern;
 
+use crate::route::Backoff;
 use crate::{Bytes, Change, Client, Error, Group, GroupWatch, Op, PoolCursor, Result, Seq};
 
 /// Follows one group or all. It starts from a snapshot, does so again if it falls too far behind, and
@@ -14,7 +15,8 @@ pub struct Mirror {
     watch: GroupWatch,
     /// Whatever the copy has must go before the next events.
     is_afresh: bool,
-    has_reached_a_node: bool,
+    /// Between fresh starts that fail.
+    pause: Backoff,
 }
 
 /// What to do to a copy next. Save `cursor` together with their effects.
@@ -58,7 +60,7 @@ impl Client {
     pub fn mirror(&self, group: Option<Group>, after: Option<PoolCursor>) -> Result<Mirror> {
         let is_afresh = after.is_none();
         let watch = self.watch_groups(group.clone(), after, true)?;
-        Ok(Mirror { client: self.clone(), group, watch, is_afresh, has_reached_a_node: false })
+        Ok(Mirror { client: self.clone(), group, watch, is_afresh, pause: Backoff::default() })
     }
 }
 
@@ -71,14 +73,19 @@ impl Mirror {
                 Err(Error::TooOld(_)) => {
                     (self.watch, self.is_afresh) =
                         (self.client.watch_groups(self.group.clone(), None, true)?, true);
+                    self.pause.wait().await;
                 }
-                Err(Error::Unavailable(why)) if self.has_reached_a_node => {
+                Err(Error::Unavailable(why))
+                    if self.client.route().fleet.known.has_met_a_node() =>
+                {
                     break (vec![], Some(why));
                 }
                 events => break (events?, None),
             }
         };
-        self.has_reached_a_node |= !events.is_empty() || self.watch.has_caught_up();
+        if self.watch.has_caught_up() {
+            self.pause = Backoff::default();
+        }
         let (own, mut updates) = (self.group.as_ref().map(|it| it.name.clone()), Vec::new());
         let of_all = || Update { group: own.clone(), ..Update::default() };
         updates.extend(std::mem::take(&mut self.is_afresh).then(of_all));

@@ -94,6 +94,12 @@ impl Client {
         });
     }
 
+    /// Says that its callers have no order among them, as a gateway's have not. A commit that waits for
+    /// an earlier one under its name then holds up no other of its group.
+    pub fn serve_strangers(&self) {
+        self.router().state.lock().routes.serves_strangers = true;
+    }
+
     /// What this client's partition holds of the pool, with sizes if asked.
     pub async fn ranges(&self, sizes: bool) -> Result<pb::RangeList> {
         self.list_ranges(sizes, false).await

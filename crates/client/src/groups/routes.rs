@@ -5,7 +5,7 @@
 //!
 //! - A commit is retried only on its own way, until that has decided it. Its partition's lane does that.
 //! - Nothing goes on a way while an older one to any of its positions has a commit undecided.
-//! - Requests that wait leave in order, on each way and under each of the caller's own names.
+//! - Commits that wait leave in order, in each group and under each of the caller's own names.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
@@ -55,6 +55,8 @@ pub(super) struct Routes<T> {
     retired: HashSet<WayId>,
     pub waiting: Waiting<T>,
     pub out: VecDeque<Out<T>>,
+    /// See [`Client::serve_strangers`](crate::Client::serve_strangers).
+    pub serves_strangers: bool,
     count: u64,
     sends: u64,
 }
@@ -71,8 +73,8 @@ struct Traffic<T> {
 impl<T> Routes<T> {
     pub fn new() -> Self {
         let ranges = RangeMap::from_iter([(Positions::all().hull(), UNKNOWN)]);
-        let (ways, retired, out, count, sends) = Default::default();
-        Self { ranges, ways, retired, waiting: Waiting::new(), out, count, sends }
+        let (ways, retired, out, serves_strangers, count, sends) = Default::default();
+        Self { ranges, ways, retired, waiting: Waiting::new(), out, serves_strangers, count, sends }
     }
 
     /// For a request that is submitted later, and must not run out of time behind younger ones.
@@ -86,9 +88,14 @@ impl<T> Routes<T> {
             ticket.order = self.next_order();
         }
         let range = self.range_of(ticket.position);
-        match self.waiting.oldest_in(range).is_none() && self.may_leave(&ticket, range) {
-            true => self.send(ticket, range),
-            false => self.waiting.add(ticket, range),
+        let is_open = self.waiting.oldest_in(range).is_none() && self.is_open(range);
+        if is_open && !self.waits_for_another(&ticket) {
+            return self.send(ticket, range);
+        }
+        let order = ticket.order;
+        self.waiting.add(ticket, range);
+        if is_open {
+            self.waiting.stand_aside(order);
         }
     }
 
@@ -214,23 +221,36 @@ impl<T> Routes<T> {
         }
     }
 
-    /// Sends what may now leave the `changed` ranges, and what waited for that under the same name.
+    /// Sends what may now leave the `changed` ranges, and what waited for that.
     fn release(&mut self, mut changed: Vec<WayId>) {
         while let Some(range) = changed.pop() {
             while let Some(next) = self.waiting.oldest_in(range)
-                && self.may_leave(next, range)
+                && self.is_open(range)
             {
+                if self.waits_for_another(next) {
+                    self.waiting.stand_aside(next.order);
+                    continue;
+                }
                 let ticket = self.take(next.order, &mut changed);
                 self.send(ticket, range);
             }
         }
     }
 
-    /// Whether nothing keeps `ticket` back, but for older requests in its own `range`.
-    fn may_leave(&self, ticket: &Ticket<T>, range: WayId) -> bool {
-        let lowest = ticket.name.as_ref().and_then(|name| self.waiting.oldest_named(name));
+    fn is_open(&self, range: WayId) -> bool {
         self.current(range).is_some_and(|it| it.is_clear)
-            && lowest.is_none_or(|(order, _)| ticket.order <= order)
+    }
+
+    /// Whether an older commit must leave first, and is not in the queue ahead of `ticket`.
+    fn waits_for_another(&self, ticket: &Ticket<T>) -> bool {
+        self.rivals_of(ticket).any(|order| order < ticket.order)
+    }
+
+    /// The oldest commit that waits under its name, and the oldest of its group that stands aside.
+    fn rivals_of(&self, ticket: &Ticket<T>) -> impl Iterator<Item = u64> + use<T> {
+        let named = ticket.name.as_ref().and_then(|name| self.waiting.oldest_named(name));
+        let keeps_order = ticket.is_commit && !self.serves_strangers;
+        named.into_iter().chain(self.waiting.oldest_aside(ticket.position).filter(|_| keeps_order))
     }
 
     fn send(&mut self, mut ticket: Ticket<T>, id: WayId) {
@@ -250,8 +270,8 @@ impl<T> Routes<T> {
     /// Ends a request's wait, and notes the ranges in which the next may have waited for it.
     fn take(&mut self, order: u64, changed: &mut Vec<WayId>) -> Ticket<T> {
         let (ticket, range) = self.waiting.take(order);
-        let namesake = ticket.name.as_ref().and_then(|name| self.waiting.oldest_named(name));
-        changed.extend([range].into_iter().chain(namesake.map(|it| it.1)));
+        changed.push(range);
+        changed.extend(self.rivals_of(&ticket).map(|next| self.waiting.recall(next)));
         ticket
     }
 

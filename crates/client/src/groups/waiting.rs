@@ -2,6 +2,8 @@
 //!
 //! A dead partition can leave a hundred thousand waiting, and all requests share the router's lock.
 //! So nothing here looks at a request that it does not take or move.
+//!
+//! A commit that waits only for another request *stands aside*, so that its queue goes on without it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -33,6 +35,8 @@ pub(super) struct Waiting<T> {
     by_position: BTreeSet<(u64, u64)>,
     by_name: HashMap<Bytes, BTreeSet<u64>>,
     queues: HashMap<WayId, Queue>,
+    /// The positions and orders of those that stand aside.
+    aside: BTreeSet<(u64, u64)>,
     /// How many times a request has joined a queue.
     #[cfg(test)]
     pub joins: usize,
@@ -40,18 +44,22 @@ pub(super) struct Waiting<T> {
 
 #[derive(Default)]
 struct Queue {
+    /// Without those that stand aside.
     orders: BTreeSet<u64>,
+    /// With them.
+    count: usize,
     bytes: usize,
 }
 
 impl<T> Waiting<T> {
     pub fn new() -> Self {
-        let (by_order, by_position, by_name, queues) = Default::default();
+        let (by_order, by_position, by_name, queues, aside) = Default::default();
         Self {
             by_order,
             by_position,
             by_name,
             queues,
+            aside,
             #[cfg(test)]
             joins: 0,
         }
@@ -73,10 +81,28 @@ impl<T> Waiting<T> {
         Some(&self.by_order[self.queues.get(&range)?.orders.first()?].0)
     }
 
-    /// The order of the oldest request under `name`, and its range.
-    pub fn oldest_named(&self, name: &Bytes) -> Option<(u64, WayId)> {
-        let order = *self.by_name.get(name)?.first()?;
-        Some((order, self.by_order[&order].1))
+    /// The order of the oldest request under `name`.
+    pub fn oldest_named(&self, name: &Bytes) -> Option<u64> {
+        self.by_name.get(name)?.first().copied()
+    }
+
+    /// That of the oldest that stands aside at `position`.
+    pub fn oldest_aside(&self, Position(at): Position) -> Option<u64> {
+        self.aside.range((at, 0)..=(at, u64::MAX)).next().map(|it| it.1)
+    }
+
+    pub fn stand_aside(&mut self, order: u64) {
+        let (ticket, range) = &self.by_order[&order];
+        self.aside.insert((ticket.position.0, order));
+        self.queues.get_mut(range).expect("it is in a queue").orders.remove(&order);
+    }
+
+    /// Gives it its place in its queue again, and says whose that is.
+    pub fn recall(&mut self, order: u64) -> WayId {
+        let (ticket, range) = &self.by_order[&order];
+        self.aside.remove(&(ticket.position.0, order));
+        self.queues.get_mut(range).expect("it is in a queue").orders.insert(order);
+        *range
     }
 
     /// The positions and orders of those that wait in `interval`, by position.
@@ -87,7 +113,7 @@ impl<T> Waiting<T> {
     pub fn add(&mut self, ticket: Ticket<T>, range: WayId) {
         let (order, queue) = (ticket.order, self.queues.entry(range).or_default());
         queue.orders.insert(order);
-        queue.bytes += ticket.bytes;
+        (queue.count, queue.bytes) = (queue.count + 1, queue.bytes + ticket.bytes);
         self.by_position.insert((ticket.position.0, order));
         if let Some(name) = &ticket.name {
             self.by_name.entry(name.clone()).or_default().insert(order);
@@ -103,8 +129,9 @@ impl<T> Waiting<T> {
         self.by_position.remove(&(ticket.position.0, order));
         let queue = self.queues.get_mut(&range).expect("it is in a queue");
         queue.orders.remove(&order);
-        queue.bytes -= ticket.bytes;
-        if queue.orders.is_empty() {
+        self.aside.remove(&(ticket.position.0, order));
+        (queue.count, queue.bytes) = (queue.count - 1, queue.bytes - ticket.bytes);
+        if queue.count == 0 {
             self.queues.remove(&range);
         }
         if let Some(name) = &ticket.name {

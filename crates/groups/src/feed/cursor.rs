@@ -52,7 +52,7 @@ pub(super) enum Leg {
 pub(super) struct FeedPlace {
     pub site: Site,
     pub seq: Seq,
-    /// It is 0 in the pool's feed, so that a store's ranges share a leg.
+    /// It is 0 in the pool's feed, except at a seal, so that a store's ranges share a leg.
     pub copy: u32,
     pub revived: Seq,
 }

@@ -81,7 +81,29 @@ pub enum Question {
     /// Gets `Head` and then `Notes` without end, or `Recovered`. A group's feed names its `copy`.
     Follow { site: Site, after: Seq, copy: u32 },
     /// Waits until the move `id` to `site` is `Taken` or `Cancelled`, or that is `Recovered`.
-    Outcome { site: Site, id: u64 },
+    Outcome { site: Site, id: u64, seal: Seal },
+}
+
+/// Where a move's source stopped serving a `position`.
+#[derive(Clone, Copy, Debug)]
+pub struct Seal {
+    /// The source.
+    pub site: Site,
+    /// The commit that sealed it.
+    pub seq: Seq,
+    /// The copy that had it. A node of 0.6.0 does not say, and no copy is 0.
+    pub copy: u32,
+    position: Position,
+    revived: Seq,
+}
+
+impl Seal {
+    /// Whether a later `note` of its source shows that the move was cancelled. Had the position come
+    /// back by another move it would be in another copy, and after a loss it would be revived.
+    pub fn is_thawed_by(&self, note: &Note) -> bool {
+        matches!(note, Note::Owned(it) if it.positions.contains(self.position)
+            && (it.copy, it.revived) == (self.copy, self.revived))
+    }
 }
 
 /// See [`Question`].
@@ -130,8 +152,8 @@ pub enum Note {
     Expiry { positions: Positions, change: Change },
     /// It saved this deed.
     Owned(Deed),
-    /// It sealed `positions` for the move `id`.
-    Sealed { seq: Seq, positions: Positions, id: u64, target: Site },
+    /// It sealed `positions` of `copy` for the move `id`.
+    Sealed { seq: Seq, positions: Positions, copy: u32, id: u64, target: Site },
     /// The store has lost `positions` in a reconcile.
     Left { seq: Seq, positions: Positions },
 }
@@ -251,7 +273,7 @@ impl<S: Source> Feed<S> {
                     let first = streams.entry(key(place.site)).or_insert(place);
                     first.seq = first.seq.min(place.seq);
                 }
-                Leg::Sealed { id, target, .. } => _ = moves.insert(id, target),
+                Leg::Sealed { id, target, seal } => _ = moves.insert(id, (target, seal)),
                 Leg::New | Leg::Lost => {}
             }
         }
@@ -268,7 +290,15 @@ impl<S: Source> Feed<S> {
         let streams = streams
             .into_values()
             .map(|FeedPlace { site, seq, copy, .. }| Question::Follow { site, after: seq, copy });
-        let moves = moves.into_iter().map(|(id, site)| Question::Outcome { site, id });
+        let moves = moves.into_iter().map(|(id, (target, seal))| {
+            let FeedPlace { site, seq, copy, revived } = seal;
+            let position = Position(self.cursor.of(Leg::Sealed { seal, id, target }).hull().start);
+            Question::Outcome {
+                site: target,
+                id,
+                seal: Seal { site, seq, copy, position, revived },
+            }
+        });
         for question in streams.chain(moves).chain(searches) {
             let task = match question {
                 Question::Partitions { .. } => Task::Partitions,
@@ -332,9 +362,11 @@ impl<S: Source> Feed<S> {
                 }
             };
             match note {
-                Note::Sealed { positions, id, target, .. } => {
-                    divert(&positions, &|seal| Some(Leg::Sealed { seal, id, target }))
-                }
+                Note::Sealed { positions, copy, id, target, .. } => divert(&positions, &|at| {
+                    // Only the note knows it in the pool's feed, and only the leg at a node of 0.6.0.
+                    let seal = FeedPlace { copy: copy.max(at.copy), ..at };
+                    Some(Leg::Sealed { seal, id, target })
+                }),
                 Note::Owned(Deed { positions, revived, .. }) => {
                     divert(&positions, &|it| (it.revived != revived).then_some(Leg::Lost))
                 }

@@ -110,7 +110,8 @@ fn steps(seq: u64, parts: Vec<Part>) -> Vec<Note> {
         State::Incoming(_) => None,
         State::Owned => Some(Note::Owned(Deed::from(&Saved { value: part, version: seq }))),
         State::Sealed(by) => {
-            Some(Note::Sealed { seq, id: by.id, target: by.target, positions: part.positions })
+            let (copy, positions) = (part.copy.number, part.positions);
+            Some(Note::Sealed { seq, positions, copy, id: by.id, target: by.target })
         }
         // An earlier copy may lose to another in the same store.
         State::Left(_) => Some(Note::Left { seq, positions: part.positions.without(&owned) }),

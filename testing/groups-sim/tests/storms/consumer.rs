@@ -11,7 +11,7 @@ use fastrand::Rng;
 use futures_util::StreamExt;
 use futures_util::stream::{self, LocalBoxStream};
 use shardroot_groups::feed::{
-    Answer, Deed, Entries, Event, Feed, PoolCursor, Question, Scope, Source, entries_of,
+    Answer, Deed, Entries, Event, Feed, PoolCursor, Question, Scope, Seal, Source, entries_of,
 };
 use shardroot_groups::records::{self, Stage};
 use shardroot_store::observer::{Cursor, Observer, ObserverOptions, Selection};
@@ -279,6 +279,7 @@ fn answer(
             }
             answers
         }
+        Question::Outcome { seal, .. } if is_thawed(seal, partitions) => vec![Answer::Cancelled],
         Question::Follow { site, .. } | Question::Outcome { site, .. } if *site != own => {
             vec![Answer::Recovered]
         }
@@ -298,4 +299,20 @@ fn answer(
             Vec::from_iter(Answer::of_move(stage))
         }
     })
+}
+
+/// Whether the source's history shows that, as a client asks when a target is silent.
+fn is_thawed(seal: &Seal, partitions: &[Partition]) -> bool {
+    let source = &partitions[seal.site.partition as usize];
+    let read = || {
+        let (scope, start) =
+            (Scope::Group(Group::new("-")), Cursor::at(seal.site.origin, seal.seq));
+        let sieve = Selection { shards: Vec::new(), prefixes: scope.prefixes(seal.copy) }.into();
+        let observer = Observer::of_saved(&source.store, ObserverOptions { memory: 16 << 20 })?;
+        let changes = observer.sifted_feed(start, sieve)?.advance(1 << 20)?;
+        let mut notes = changes.into_iter().flat_map(|it| scope.notes(it));
+        Ok::<_, Error>(notes.any(|it| seal.is_thawed_by(&it)))
+    };
+    // Half of the seals are left to their targets.
+    seal.seq.is_multiple_of(2) && source.site() == seal.site && read().unwrap_or(false)
 }

@@ -55,6 +55,36 @@ fn a_callers_own_number_waits_for_its_lower_one_in_another_range() {
 }
 
 #[test]
+fn a_commit_that_waits_for_its_name_holds_up_only_later_commits_of_its_group() {
+    for (serves_strangers, first, then) in
+        [(false, "r1 e1", "a2 b1 c1 d1 f1"), (true, "c1 r1 d1 e1 f1", "a2 b1")]
+    {
+        let mut routes = Routes { serves_strangers, ..Routes::new() };
+        routes.learn([way(1, 0..10)]);
+        commit(&mut routes, 'a', 15, Some("api"));
+        commit(&mut routes, 'b', 5, Some("api"));
+        commit(&mut routes, 'c', 5, None);
+        let (request, position, name) = ('r', Position(5), None);
+        routes.submit(Ticket {
+            request,
+            position,
+            name,
+            is_commit: false,
+            bytes: 1,
+            order: 0,
+            sent: 0,
+        });
+        commit(&mut routes, 'd', 5, Some("other"));
+        commit(&mut routes, 'e', 6, None);
+        commit(&mut routes, 'f', 7, Some("other"));
+        sent(&mut routes, first);
+        routes.learn([way(2, 10..20)]);
+        sent(&mut routes, then);
+        assert!(routes.waiting.is_empty());
+    }
+}
+
+#[test]
 fn a_superseded_commit_goes_again_unless_a_later_one_may_have_run() {
     let fates: [(fn(_) -> _, _); 4] = [
         (Fate::Ran, "a! c2"),
@@ -149,13 +179,22 @@ fn requests_with_no_way_are_named_once_for_each_range_and_hint() {
 }
 
 /// Ranges split, join and move, and requests are turned back, answered and given up at random.
+/// A request's order, position and name, and whether it is a commit.
+type Waits = (u64, Position, Option<Bytes>, bool);
+
+/// Whether it is a commit, and an older one of its group or its name is among those `waiting`.
+fn is_behind((order, position, name, is_commit): &Waits, waiting: &[Waits]) -> bool {
+    let is_ahead = |it: &Waits| it.1 == *position || name.is_some() && it.2 == *name;
+    *is_commit && waiting.iter().any(|it| it.0 < *order && it.3 && is_ahead(it))
+}
+
 #[test]
 fn every_request_leaves_in_order_and_none_is_left_waiting() {
     for seed in 0..500 {
         let (mut random, mut routes) = (fastrand::Rng::with_seed(seed), Routes::new());
         let (mut flying, mut ended) = (Vec::<(Ticket<()>, WayId)>::new(), 0);
-        // What waits by the test's own account: order, position and name.
-        let mut waiting = Vec::<(u64, Position, Option<Bytes>)>::new();
+        // What waits by the test's own account.
+        let mut waiting = Vec::<Waits>::new();
         let mut made = 0;
         for step in 0.. {
             let is_ending = step >= 300;
@@ -172,7 +211,7 @@ fn every_request_leaves_in_order_and_none_is_left_waiting() {
                     let (ticket, id) = flying.remove(random.usize(..flying.len()));
                     let (is_commit, order) = (ticket.is_commit, ticket.order);
                     if !is_ending && random.bool() {
-                        waiting.push((order, ticket.position, ticket.name.clone()));
+                        waiting.push((order, ticket.position, ticket.name.clone(), is_commit));
                         routes.settle(id, is_commit, Fate::Moved(ticket));
                     } else {
                         ended += 1;
@@ -184,7 +223,7 @@ fn every_request_leaves_in_order_and_none_is_left_waiting() {
                     let name =
                         random.choice([None, None, Some("a"), Some("b")]).unwrap().map(Bytes::from);
                     let (position, is_commit) = (Position(start), name.is_some() || random.bool());
-                    waiting.push((routes.count + 1, position, name.clone()));
+                    waiting.push((routes.count + 1, position, name.clone(), is_commit));
                     made += 1;
                     routes.submit(Ticket {
                         request: (),
@@ -205,11 +244,8 @@ fn every_request_leaves_in_order_and_none_is_left_waiting() {
                 let Out::Send(ticket, id, _) = out else { panic!("none was superseded") };
                 let positions = &routes.ways[&id].way.positions;
                 assert!(positions.contains(ticket.position), "seed {seed}");
-                let precedes = |(order, position, name): &(u64, Position, Option<Bytes>)| {
-                    *order < ticket.order
-                        && (positions.contains(*position) || name.is_some() && *name == ticket.name)
-                };
-                assert!(!waiting.iter().any(precedes), "seed {seed}: it passed one that waits");
+                let own = (ticket.order, ticket.position, ticket.name.clone(), ticket.is_commit);
+                assert!(!is_behind(&own, &waiting), "seed {seed}: it passed a commit that waits");
                 let is_undecided = |(it, way): &(Ticket<()>, WayId)| {
                     it.is_commit && *way != id && positions.contains(it.position)
                 };
@@ -217,6 +253,9 @@ fn every_request_leaves_in_order_and_none_is_left_waiting() {
                 waiting.retain(|it| it.0 != ticket.order);
                 flying.push((ticket, id));
             }
+            let is_idle =
+                |it: &Waits| routes.is_open(routes.range_of(it.1)) && !is_behind(it, &waiting);
+            assert!(!waiting.iter().any(is_idle), "seed {seed}: one waits for nothing");
             if step > 302 && flying.is_empty() {
                 break;
             }
