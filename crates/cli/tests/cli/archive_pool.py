@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Makes a release's archive for `upgrade/pool.rs`: archive_pool.py PROGRAM VERSION
+"""Makes a release's archive for `upgrade/pool.rs`: archive_pool.py PROGRAM VERSION KIND...
 
-Run it where that release's Python client is installed.
+The kinds are `pool` and `regions`. Run it where that release's Python client is installed.
 """
 
 import dataclasses
@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,7 @@ from shardroot import Client, Commit, Unknown
 
 ADDRS = [f"127.0.1.77:{port}" for port in range(7411, 7423)]
 AT = f"--addr {ADDRS[0]}"
+GATEWAY = "127.0.1.77:7430"
 
 
 def await_that(holds: Callable[[], object]) -> None:
@@ -78,6 +80,42 @@ class PoolRelease(Release):
             )
         return keys
 
+    def use_features(self, group: str) -> None:
+        """Gives it two timers, an idempotency key, a hold and a value that this has preserved."""
+        self.last(f"put --group {group} --expire-after 300d lasting v")
+        self.last(f"put --group {group} edited before")
+        self.run(f"legal-hold set {AT} --group {group} --name case --no-wait")
+        self.last(f"put --group {group} edited after")
+        gateway = [self.program, "gateway", *AT.split(), "--listen", GATEWAY]
+        self.nodes.callback(subprocess.Popen(gateway).kill)
+        time.sleep(2)
+        commit = {"group": group, "ops": [{"op": "add", "key": "keyed", "by": 1}]}
+        headers = {"Idempotency-Key": "once", "Content-Type": "application/json"}
+        request = urllib.request.Request(
+            f"http://{GATEWAY}/v1/apply", json.dumps(commit).encode(), headers
+        )
+        urllib.request.urlopen(request).read()
+        self.last(f"put --group {group} --expire-after 20s passing v")
+
+    def regions(self) -> None:
+        """Nodes 0 to 2 are at home, 3 to 5 stand by, and 6 to 8 are the catalogue."""
+        Path("requests.jsonl").unlink()
+        Path("backups").mkdir()
+        schedule = f"--backup-every 2s --backup-to {Path.cwd()}/backups"
+        for n, addr in enumerate(ADDRS[:9]):
+            self.serve(f"--cluster test --dir {n} --listen {addr} {schedule}")
+        home = {"a": [0, 6], "b": [1], "c": [2], "west-a": [7]}
+        west = {"west-a": [3], "west-b": [4], "west-c": [5]}
+        settings = f'cluster = "test"\nshards = 16\ncatalogue = {json.dumps(ADDRS[6:9])}\n'
+        for name, head, zones in ("home", settings, home), ("west", "", west):
+            rows = (f"{it} = {json.dumps([ADDRS[n] for n in zones[it]])}\n" for it in zones)
+            Path(f"{name}.toml").write_text(f"{head}[zones]\n{''.join(rows)}")
+        self.run("cluster init home.toml --groups")
+        self.run(f"cluster region add west west.toml {AT}")
+        self.use_features("acme")
+        saved = "dump --from backups --group acme"
+        await_that(lambda: '"passing"' in self.run(saved, check=False))
+
     def pool(self) -> None:
         Path("requests.jsonl").unlink()
         nodes = self.form()
@@ -99,6 +137,7 @@ class PoolRelease(Release):
         for n in range(40):
             put = {"op": "put", "key": str(n), "value": "v" * 100_000}
             self.last("apply", json.dumps({"group": mover, "ops": [put]}))
+        self.use_features(mover)
         move = f"cluster move {AT} --group {mover} --to 1 --move-rate 1MiB"
         with subprocess.Popen([self.program, *move.split()]) as command:
             await_that(lambda: "incoming" in self.run(f"ranges {AT} --partition 1"))
@@ -109,4 +148,4 @@ class PoolRelease(Release):
 
 
 if __name__ == "__main__":
-    archive(PoolRelease, *sys.argv[1:], "pool")
+    archive(PoolRelease, *sys.argv[1:])

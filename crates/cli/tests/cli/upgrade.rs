@@ -30,7 +30,9 @@ use crate::support::{Call, Node, Running, Signal, eventually, shardroot};
 /// The copies' names, which their directories hold.
 const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413"];
 const LAST: usize = 120;
-const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
+const RELEASES: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
+/// Those whose format is an earlier one.
+const CONVERTED: [&str; 5] = *RELEASES.first_chunk().unwrap();
 
 /// Its files, and whether a retry of its requests can be told from another commit.
 struct Released(TempDir, bool);

@@ -11,7 +11,7 @@ use shardroot_store::format::{Dir, Name, VERSION};
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Item, Options, Scan, Store, audit};
 
-use super::{RELEASES, Released};
+use super::{CONVERTED, Released};
 
 fn options() -> Options {
     Options { history: Some(1 << 30), ..Options::default() }
@@ -62,7 +62,7 @@ fn states_during(disk: &SimDisk, run: impl Fn(shardroot_store::env::Env)) -> Vec
 
 #[test]
 fn a_power_loss_at_any_step_of_the_upgrade_loses_nothing() {
-    let lone = RELEASES.map(|release| (format!("{release}-lone"), "crashed"));
+    let lone = CONVERTED.map(|release| (format!("{release}-lone"), "crashed"));
     for (ref release, store) in lone.into_iter().chain([("0.3.0-busy".into(), "store")]) {
         let (world, disk) = (World::new(3), disk_with(release, store));
         let open = |machine: &Machine| Store::open_in(machine.process().env(), options()).unwrap();
@@ -97,7 +97,7 @@ fn long_lists_of_tables_and_unsynced_logs_are_read() {
 
 #[test]
 fn a_full_disk_is_upgraded_from_its_reserve_and_takes_deletes() {
-    for (release, state) in RELEASES.iter().flat_map(|it| [(it, "crashed"), (it, "closed")]) {
+    for (release, state) in CONVERTED.iter().flat_map(|it| [(it, "crashed"), (it, "closed")]) {
         let (world, disk) = (World::new(4), disk_with(&format!("{release}-lone"), state));
         // The archives leave it out, for their size.
         disk.write("reserve", &vec![1; 2 << 20]);
@@ -114,7 +114,7 @@ fn a_full_disk_is_upgraded_from_its_reserve_and_takes_deletes() {
 
 #[test]
 fn with_no_room_for_pages_the_manifest_goes_first_and_records_can_follow() {
-    let lone = RELEASES.map(|release| (format!("{release}-lone"), "closed"));
+    let lone = CONVERTED.map(|release| (format!("{release}-lone"), "closed"));
     for (ref release, store) in lone.into_iter().chain([("0.3.0-busy".into(), "store")]) {
         let world = World::new(7);
         let machine = world.machine_with(disk_with(release, store));
