@@ -36,31 +36,39 @@ class Fault(Exception):
 
 def pytest_generate_tests(metafunc):
     def case(script, *args):
-        if script not in OPEN:
-            return pytest.param(script, args, id="-".join([script, *args]))
-        is_sure = script not in BUGS["races"]
-        return pytest.param(
-            script,
-            args,
-            id=script,
-            marks=pytest.mark.xfail(reason=OPEN[script], raises=Fault, strict=is_sure),
-        )
+        test, marks = " ".join([script, *args]), []
+        if test in OPEN:
+            is_sure = test not in BUGS["races"]
+            marks.append(pytest.mark.xfail(reason=OPEN[test], raises=Fault, strict=is_sure))
+        if test in BUGS["own_cores"]:
+            marks.append(pytest.mark.own_cores)
+        return pytest.param(script, args, id="-".join([script, *args]), marks=marks)
 
     if "script" in metafunc.fixturenames:
         is_every = metafunc.config.getoption("--every-script")
         chosen = [it for it in SCRIPTS if is_every or it in OPEN or it in BUGS["fixed"]]
         twins = [it for it in chosen if "settle_doubts(" in (HERE / f"{it}.py").read_text()]
         cases = [case(it) for it in chosen] + [case(it, "no-catalogue") for it in twins]
-        cases += [pytest.param(it[0], it[1:], id="-".join(it)) for it in BUGS["with_arguments"]]
+        cases += [case(*it) for it in BUGS["with_arguments"]]
+        cases += [case(*it.split()) for it in OPEN if " " in it]
         cases.sort(key=lambda it: -SECONDS.get(it.id, 0))
         metafunc.parametrize(("script", "args"), cases)
 
 
-def test_script(script, args):
+def own_cores():
+    """The four that no other worker has."""
+    cores = sorted(os.sched_getaffinity(0))
+    first = 4 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")) % len(cores)
+    return ",".join(map(str, cores[first : first + 4]))
+
+
+def test_script(script, args, request):
     # A mount that other processes can see stays alive in their copies of the namespace, and on a
     # shared network another script's node could take the port of one that is down.
     private = ["unshare", "--mount", "--net", "--propagation", "private"]
     private += ["sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+    if request.node.get_closest_marker("own_cores"):
+        private += ["taskset", "--cpu-list", own_cores()]
     done = subprocess.run(
         [
             "timeout",
@@ -82,7 +90,7 @@ def test_script(script, args):
     last = "".join(done.stdout.splitlines()[-1:])
     if done.returncode == 1 and last.startswith("fault: "):
         raise Fault(f"{last}\n{done.stderr[-2000:]}")
-    if done.returncode == 2 and script in BUGS["races"]:
+    if done.returncode == 2 and " ".join([script, *args]) in BUGS["races"]:
         pytest.skip(last)
     assert done.returncode == 0, f"{last}\n{done.stderr[-2000:]}"
 
@@ -101,9 +109,9 @@ def test_the_journal_calls_no_open_bug_fixed_and_no_other_open():
 
 def test_each_open_bug_has_a_test_that_exists():
     assert all(BUGS["open"].values())
-    assert set(BUGS["races"]) <= set(OPEN)
+    assert {*BUGS["races"], *BUGS["own_cores"]} <= set(OPEN)
     assert set(BUGS["fixed"]) <= set(SCRIPTS) - set(OPEN)
-    for test in set(OPEN) - set(SCRIPTS):
+    for test in (it for it in OPEN if it.split()[0] not in SCRIPTS):
         file, name = test.split("::")
         marked = rf"#\[should_panic\(expected = .*\)\]\s*(async )?fn {name}\("
         assert re.search(marked, (REPOSITORY / file).read_text()), test
