@@ -1,4 +1,4 @@
-"""Takes the Helm chart through an install, a growth, a retirement, a roll and a second install.
+"""Takes the Helm chart through an install, a growth, a rollback, a retirement and a roll.
 
 Kubernetes' own control plane decides, and `kubelet.py` runs the pods as processes. A caller commits
 through the gateways meanwhile. It needs root, `helm`, `etcd` and the `kube-*` programs, and
@@ -280,13 +280,18 @@ def run(trial: Trial) -> None:
     assert len(partitions) == 3
     assert sorted(it["zone"] for it in trial.shardroot("cluster", "spare", "list")) == sorted(ZONES)
     assert "cannot fall" in call(trial.apply("upgrade", "prod", "partitions=1")).stderr
+    assert call(trial.helm("rollback", "prod", 1)).returncode
+    [hook] = (it for it in trial.kubelet.pods.values() if "-rollback-" in it.name)
+    assert "cannot fall" in (hook.sandbox.home / "log").read_text()
+    system(*trial.helm("rollback", "prod", 2))
+    assert not any(trial.pod(name).deleted.is_set() for name in partitions[1])
     trial.until("a backup", lambda: list(trial.folder.glob("volumes/backups/partition-0/*/*")))
 
     trial.until("its retirement", lambda: trial.shardroot("cluster", "retire", "--partition=1"))
     logs = [trial.pod(name).sandbox.home / "log" for name in partitions[1]]
     trial.until("its nodes idle", lambda: all("stays idle" in it.read_text() for it in logs))
     roll(trial, partitions)
-    assert trial.await_pool(3)[0] == partitions[0]
+    assert trial.await_pool(5)[0] == partitions[0]
     caller.check()
 
     system(*trial.helm("uninstall", "prod"))

@@ -66,6 +66,15 @@ impl Want {
         }
     }
 
+    /// Whether a standby must not tie a client, which may be in an `epoch` already, to its own. One with
+    /// no leader may have missed a recovery, so that counts only if it is to be read.
+    fn passes_over(self, info: &pb::NodeInfo, epoch: Option<u64>) -> bool {
+        let is_read = matches!(self, Want::Nearest { .. })
+            && self.prefers(info)
+            && epoch.is_none_or(|epoch| epoch <= info.epoch);
+        info.role() == Role::Standby && info.leader.is_empty() && !is_read
+    }
+
     /// Whether a serving node is the best that this could get.
     pub fn prefers(self, info: &pb::NodeInfo) -> bool {
         match self {
@@ -298,6 +307,10 @@ impl<'a> Search<'a> {
             return Ok(matches!(self.want, Want::Member));
         }
         self.lost_at = None;
+        if self.want.passes_over(&node.info, self.route.seen.origin.get().map(|it| it.1)) {
+            self.route.note_trouble(format!("{} stands by, and knows of no leader", node.addr));
+            return Ok(matches!(self.want, Want::Member));
+        }
         self.route.learn(node)?;
         if node.info.role() == Role::Follower && node.info.leader.is_empty() {
             self.route.note_trouble(format!("{} knows of no leader", node.addr));
@@ -362,4 +375,24 @@ async fn visit(
         || !fleet.map_is_older_than(MAP_TRUST) && !fleet.known.mapped(route.partition).is_empty();
     fleet.catch_up_with(addr, &info, will_do).await?;
     Ok(Found::Elsewhere(info))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standby_with_no_leader_ties_only_a_client_that_reads_it() {
+        let role = Role::Standby.into();
+        let lost = pb::NodeInfo { role, lag_ms: Some(5000), epoch: 3, ..<_>::default() };
+        let [strict, lax] = [1, 9].map(|it| Want::Nearest { max_stale: Duration::from_secs(it) });
+        for want in [Want::LEADER, Want::Replica { turn: 0 }, Want::Member, strict] {
+            assert!(want.passes_over(&lost, None));
+        }
+        assert_eq!(
+            [None, Some(3), Some(4)].map(|it| lax.passes_over(&lost, it)),
+            [false, false, true]
+        );
+        assert!(!Want::LEADER.passes_over(&pb::NodeInfo { leader: "db1".into(), ..lost }, None));
+    }
 }

@@ -162,8 +162,11 @@ pub enum Request {
         keeps_its_side: bool,
     },
     /// The same, among two or more nodes of the region that was last ordered to be active. It removes
-    /// those of the other, and always waits for their leases.
-    TakeOver,
+    /// those of the other.
+    TakeOver {
+        /// As in a forced recovery. Without it, the takeover waits for their leases.
+        others_are_off: bool,
+    },
     /// Lets a doubtful election go on: no voter of this node's log has been replaced, or put back on an
     /// old disk. If one has, saved commits may be lost. Done when there is a leader.
     Confirm,

@@ -87,7 +87,7 @@ impl Requests {
 
     pub fn is_asked_to_force(&self) -> bool {
         self.0.iter().any(|pending| {
-            matches!(pending.request, Request::ForceRecover { .. } | Request::TakeOver)
+            matches!(pending.request, Request::ForceRecover { .. } | Request::TakeOver { .. })
         })
     }
 

@@ -21,12 +21,11 @@ spec:
         - {{- include "shardroot.container" . | nindent 10 }}
           # The map names a pod that is down, and only its name shows one that is about to get a copy.
           # Neither waits for the pool, since a rollback may be what mends it.
-          command:
-            - sh
-            - -c
+          command: [sh, -c]
+          args:
             - |
               refuse() {
-                echo "the number of nodes cannot fall to {{ $count }}, since $1 may hold a copy: use helm upgrade"
+                echo "the number of nodes cannot fall to {{ $count }}, since $1 may hold a copy: roll back to the deployed revision, and use helm upgrade"
                 exit 1
               }
               for n in {{ $count }} {{ add $count 1 }} {{ add $count 2 }}; do

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use shardroot_wire::pb::cluster_client::ClusterClient;
-use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Placement};
+use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement};
+use tonic::Status;
 
 use super::create::{self, Recreation, Shards};
 use super::fleet::{self, ASKING, Fleet, Patience, Report};
@@ -112,8 +112,6 @@ async fn plan(
 /// `reports`. If it has none, that is a problem of its own.
 pub async fn problems(fleet: &Fleet, reports: &[Report]) -> Vec<Problem> {
     let Some((leader, _)) = fleet::leader(reports) else { return Vec::new() };
-    let request = DescribeRequest { with_lists: true, ..<_>::default() };
-    let call = |mut node: ClusterClient<_>| async move { node.describe(request).await };
     let problem = |partition, message| Problem {
         severity: Severity::Degraded,
         partition: Number(partition),
@@ -121,12 +119,20 @@ pub async fn problems(fleet: &Fleet, reports: &[Report]) -> Vec<Problem> {
     };
     let why =
         "the catalogue has no list of its voters yet, so it could not heal a lost disk by itself";
-    match fleet.call(&leader.addr, census::PATIENCE, call).await {
-        Ok(node) => node.unlisted_partitions.iter().map(|&it| problem(it, why.into())).collect(),
+    match unlisted(fleet, leader).await {
+        Ok(numbers) => numbers.into_iter().map(|it| problem(it, why.into())).collect(),
         Err(status) => {
             vec![problem(CATALOGUE, format!("its lists cannot be read: {}", status.message()))]
         }
     }
+}
+
+/// The numbers of those partitions, by the word of any of its nodes that serves.
+pub async fn unlisted(fleet: &Fleet, host: &Host) -> Result<Vec<u32>, Status> {
+    let request = DescribeRequest { with_lists: true, ..<_>::default() };
+    let call =
+        fleet.call(&host.addr, ASKING, |mut node| async move { node.describe(request).await });
+    Ok(call.await?.unlisted_partitions)
 }
 
 async fn await_lists(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Result<()> {

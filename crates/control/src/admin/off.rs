@@ -15,6 +15,16 @@ pub struct Off {
 }
 
 impl Off {
+    /// Whether any node is named.
+    pub fn is_given(&self) -> bool {
+        !self.off.is_empty()
+    }
+
+    /// Whether the word is about a whole `region`, by its name.
+    pub fn names(&self, region: &str) -> bool {
+        self.off.iter().any(|it| it == region)
+    }
+
     /// Fails unless each of `hosts` is named, or answers and so can be told.
     pub async fn check(&self, fleet: &Fleet, hosts: &[Host]) -> Result<()> {
         let unnamed = hosts.iter().filter(|host| !self.off.contains(&host.addr));

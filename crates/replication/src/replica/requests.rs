@@ -44,8 +44,9 @@ impl Replica {
                 let guards = Guards { awaits_leases, awaits_copy, ..members.guards };
                 self.force(Plan { guards, keeps_its_side, takes_over: false }, errand)
             }
-            Request::TakeOver => {
-                let guards = Guards { awaits_leases: true, awaits_copy: true, ..members.guards };
+            &Request::TakeOver { others_are_off } => {
+                let guards =
+                    Guards { awaits_leases: !others_are_off, awaits_copy: true, ..members.guards };
                 self.force(Plan { guards, keeps_its_side: false, takes_over: true }, errand)
             }
             Request::Confirm => self.confirm(errand, false),

@@ -35,7 +35,7 @@ pub fn find<'a>(map: &'a ClusterMap, seat: &Seat) -> Option<&'a pb::Placement> {
 
 /// Offers the catalogue in `map` a list for the partition of `seat`, and gives what it then has.
 /// Any of its nodes can read and only its leader can write, so all are asked at once.
-pub async fn ask(
+pub(super) async fn ask(
     shared: &Shared,
     map: &ClusterMap,
     seat: &Seat,
@@ -45,7 +45,7 @@ pub async fn ask(
 }
 
 /// The same, of no catalogue but one that the partition's root was `noted_in`.
-pub async fn ask_after(
+pub(super) async fn ask_after(
     shared: &Shared,
     map: &ClusterMap,
     seat: &Seat,
@@ -122,9 +122,11 @@ pub async fn await_turn(is_detour: bool, patience: Duration) -> Duration {
 }
 
 /// Makes a call of the catalogue's leader, for a caller that cannot reach it.
-pub async fn pass_on(shared: &Shared, call: pb::PoolCall) -> Result<pb::PoolReply, Status> {
+pub(super) async fn pass_on(shared: &Shared, call: pb::PoolCall) -> Result<pb::PoolReply, Status> {
     let leader = other_leader(shared).ok_or_else(|| Status::unavailable("it follows nobody"))?;
-    let call = |channel| async { PoolClient::new(channel).call(call).await };
+    let call = |channel| async {
+        PoolClient::new(channel).max_decoding_message_size(usize::MAX).call(call).await
+    };
     shared.peers.call(&leader, CALL_TIMEOUT, call).await
 }
 
@@ -135,7 +137,10 @@ fn other_leader(shared: &Shared) -> Option<Arc<str>> {
 }
 
 /// The other side of [`ask`].
-pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::Voters, Status> {
+pub(super) async fn answer(
+    shared: &Arc<Shared>,
+    request: VotersRequest,
+) -> Result<pb::Voters, Status> {
     let VotersRequest { cluster, partition, offer, proof, noted_in, .. } = request.clone();
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, partition: CATALOGUE, ..seat.clone() })?;
@@ -173,7 +178,7 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
 }
 
 /// The partitions that exist, and whose lists the catalogue lacks. An empty disk would stop each.
-pub async fn unlisted(shared: &Arc<Shared>) -> Result<Vec<u32>, Status> {
+pub(super) async fn unlisted(shared: &Arc<Shared>) -> Result<Vec<u32>, Status> {
     let seat = shared.seat()?;
     seat::check(seat, &Seat { partition: CATALOGUE, ..seat.clone() })?;
     let (store, map) = (current_store(shared).await?, shared.map.load());

@@ -181,7 +181,7 @@ impl Cluster for Service {
         let pb::ForceRecoverRequest { others_are_off, one_copy, keeps_its_side, takes_over } =
             *request.get_ref();
         if takes_over {
-            return self.request(replication::Request::TakeOver).await;
+            return self.request(replication::Request::TakeOver { others_are_off }).await;
         }
         self.request(replication::Request::ForceRecover {
             others_are_off,

@@ -20,8 +20,7 @@
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
 
 mod admission;
-mod catalogue;
-
+pub(crate) mod catalogue;
 mod control;
 mod core_watch;
 mod driver;

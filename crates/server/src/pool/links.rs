@@ -5,19 +5,21 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
+use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use shardroot_groups::fleet::{Call, Reply};
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
 use shardroot_replication::era;
 use shardroot_store::observer::Origin;
+use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
 use shardroot_wire::trailers;
 use tokio::time::timeout;
 use tonic::Status;
 
-use crate::cluster::map;
+use crate::cluster::{catalogue, map};
 use crate::service::Service;
 
 /// After this long a node counts as hung, and the next is asked.
@@ -77,6 +79,20 @@ impl Links {
         let reply = self.0.peers.call(addr, CALL_TIMEOUT, call).await?.reply;
         records::decode(&reply).map_err(shardroot_wire::status_of)
     }
+
+    /// The same of the catalogue's leader, by way of its follower at `addr`.
+    async fn ask_through(
+        &self,
+        addr: &str,
+        request: pb::PoolCall,
+    ) -> Result<Result<(Origin, Reply)>, Status> {
+        let within = catalogue::await_turn(true, CALL_TIMEOUT).await;
+        let call = |channel| async {
+            PeerClient::new(channel).max_decoding_message_size(usize::MAX).pass_on(request).await
+        };
+        let reply = self.0.peers.call(addr, within, call).await?.reply;
+        records::decode(&reply).map_err(shardroot_wire::status_of)
+    }
 }
 
 impl Fleet for Links {
@@ -125,18 +141,24 @@ impl Fleet for Links {
         let mut rest = Vec::from_iter(near.iter().chain(&far).map(|host| host.addr.as_str()));
         let last = leaders.lock().get(&partition).cloned();
         let mut likeliest = last.filter(|addr| far.iter().all(|host| host.addr != *addr));
-        let mut why = String::new();
+        // A follower of the catalogue that has named its leader, and may reach that if this node cannot.
+        let (mut why, mut guide) = (String::new(), None);
         while !rest.is_empty() {
             let addr = rest
                 .remove(rest.iter().position(|it| Some(*it) == likeliest.as_deref()).unwrap_or(0));
-            match self.ask(addr, request.clone()).await {
-                Ok(answer) => {
+            let direct = self.ask(addr, request.clone()).map_ok(|it| (addr, it)).boxed();
+            let detour = guide.map(|guide| {
+                self.ask_through(guide, request.clone()).map_ok(move |it| (guide, it)).boxed()
+            });
+            match select_ok(detour.into_iter().chain([direct])).await.map(|it| it.0) {
+                Ok((addr, answer)) => {
                     leaders.lock().insert(partition, addr.into());
                     return answer;
                 }
                 Err(status) => {
                     let leader = status.metadata().get(trailers::LEADER);
                     likeliest = leader.and_then(|it| it.to_str().ok()).map(Into::into);
+                    guide = Some(addr).filter(|_| partition == CATALOGUE && likeliest.is_some());
                     why = format!("{addr}: {}", status.message());
                 }
             }

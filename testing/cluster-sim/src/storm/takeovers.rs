@@ -131,7 +131,7 @@ impl Trial {
             }
             let node = *self.cluster.rng.choice(&heirs).expect("there are three");
             let seq = self.cluster.nodes[node].store().map_or(0, |store| store.head().seq);
-            match self.cluster.request(node, Request::TakeOver) {
+            match self.cluster.request(node, Request::TakeOver { others_are_off: false }) {
                 Ok(()) => return Some(seq),
                 Err(why) => refusal = Some(why),
             }

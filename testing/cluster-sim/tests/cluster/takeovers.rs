@@ -4,6 +4,8 @@ use shardroot_cluster_sim::{Catalogue, Cluster, ms};
 use shardroot_replication::{Input, LEASE_WAIT, Request, Role};
 use shardroot_store::Commit;
 
+const TAKE_OVER: Request = Request::TakeOver { others_are_off: false };
+
 /// An idle partition that has had its standbys for long enough, its leader, and those.
 fn settled(seed: u64) -> (Cluster, usize, [usize; 3]) {
     let mut cluster = Cluster::created(seed);
@@ -27,7 +29,7 @@ fn lose_home(cluster: &mut Cluster) {
 fn a_takeover_serves_within_seconds_and_only_once_home_has_stopped() {
     let (mut cluster, _, west) = settled(1);
     lose_home(&mut cluster);
-    assert_eq!(cluster.request(west[0], Request::TakeOver), Ok(()));
+    assert_eq!(cluster.request(west[0], TAKE_OVER), Ok(()));
     assert!(any_leads(&cluster, [0, 1, 2]), "its lease has not ended yet");
     assert!(cluster.run_until(ms(13_000), |it| any_leads(it, west)));
     assert!(!any_leads(&cluster, [0, 1, 2]));
@@ -43,7 +45,7 @@ fn a_takeover_outwaits_the_leases_from_before_the_standbys() {
     let west = cluster.add_standbys();
     cluster.run_for(ms(5000));
     lose_home(&mut cluster);
-    assert_eq!(cluster.request(west[0], Request::TakeOver), Ok(()));
+    assert_eq!(cluster.request(west[0], TAKE_OVER), Ok(()));
     cluster.run_for(ms(20_000));
     assert!(any_leads(&cluster, [0, 1, 2]) && !any_leads(&cluster, west));
     assert!(cluster.run_until(LEASE_WAIT, |it| any_leads(it, west)));
@@ -56,7 +58,7 @@ fn a_takeover_needs_the_order_the_catalogue_and_two_nodes() {
     cluster.cut_region(0);
     let refusal = |cluster: &mut Cluster| {
         cluster.run_for(ms(3000));
-        cluster.request(one, Request::TakeOver).unwrap_err().to_string()
+        cluster.request(one, TAKE_OVER).unwrap_err().to_string()
     };
     assert!(refusal(&mut cluster).contains("not the one to be active"));
     cluster.order(true, true);
@@ -67,7 +69,7 @@ fn a_takeover_needs_the_order_the_catalogue_and_two_nodes() {
     assert!(refusal(&mut cluster).contains("no other node of its region"));
     cluster.start(two);
     cluster.run_for(ms(3000));
-    assert_eq!(cluster.request(one, Request::TakeOver), Ok(()));
+    assert_eq!(cluster.request(one, TAKE_OVER), Ok(()));
 }
 
 #[test]
@@ -79,7 +81,7 @@ fn standbys_that_were_dropped_unawares_cannot_take_over() {
     cluster.await_health();
     cluster.run_for(ms(3000));
     lose_home(&mut cluster);
-    assert!(cluster.request(west[0], Request::TakeOver).is_err());
+    assert!(cluster.request(west[0], TAKE_OVER).is_err());
 }
 
 #[test]
@@ -114,7 +116,7 @@ fn standbys_that_are_being_replaced_take_over_and_all_know_from_which_commit() {
     cluster.run_for(ms(8000));
     let head = cluster.nodes[leader].store().unwrap().head();
     lose_home(&mut cluster);
-    assert_eq!(cluster.request(west[0], Request::TakeOver), Ok(()));
+    assert_eq!(cluster.request(west[0], TAKE_OVER), Ok(()));
     assert!(cluster.run_until(ms(13_000), |it| any_leads(it, west)));
     cluster.kill(west[1]);
     cluster.start(west[1]);

@@ -6,6 +6,7 @@ use anyhow::Result;
 use shardroot_control::admin::consent::Consent;
 use shardroot_control::admin::create;
 use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::off::Off;
 use shardroot_control::admin::regions::{self, Switch};
 use shardroot_control::admin::topology::parse_region;
 use shardroot_wire::pb::Placement;
@@ -36,12 +37,17 @@ The file has three blank nodes for each partition that has no standbys:
         cluster: Cluster,
     },
     /// Make the standby region the active one, while commits go on, or after the other is lost
+    #[command(after_help = "\
+A takeover needs no --off, unless the catalogue has been recovered since the other region was lost.
+Here that flag also takes the region's name, for all of its nodes.")]
     Switch {
         /// The region that is to take commits
         #[arg(long, value_name = "NAME")]
         to: String,
         #[command(flatten)]
         consent: Consent,
+        #[command(flatten)]
+        off: Off,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -74,9 +80,9 @@ pub fn run(command: Command, out: Output) -> Result<()> {
                 let (fleet, map) = seeds.connect().await?;
                 print(regions::add(&fleet, map, &name, trios, patience).await?)
             }
-            Command::Switch { to, consent, cluster: Cluster { patience, seeds } } => {
+            Command::Switch { to, consent, off, cluster: Cluster { patience, seeds } } => {
                 let (fleet, map) = seeds.connect().await?;
-                let args = Switch { to, consent, patience };
+                let args = Switch { to, consent, off, patience };
                 let (switched, rest) = regions::switch(&fleet, map, &args).await?;
                 switched.iter().try_for_each(|line| out.line(line)).and(rest)
             }

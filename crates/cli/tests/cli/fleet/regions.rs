@@ -398,3 +398,21 @@ fn a_partition_that_stays_in_the_old_region_is_not_called_switched() {
     (0..3).for_each(|machine| rig.destroy(machine));
     assert_eq!(rig.get(WEST, 0), "kept");
 }
+
+#[test]
+fn a_takeover_after_the_catalogue_s_recovery_takes_the_word_that_home_is_off() {
+    let mut rig = in_two_regions(1, false, &[]);
+    let seq = rig.put(0, 0, "kept").run().success().last()["seq"].clone();
+    rig.status_when("the standbys have it", |status| {
+        status["partitions"][0]["nodes"].as_array().unwrap().iter().all(|node| node["seq"] == seq)
+    });
+    (0..3).chain([CATALOGUE[0], CATALOGUE[2]]).for_each(|machine| rig.kill(machine));
+    let force = "cluster force-recover --partition=catalogue --accept-data-loss --one-copy";
+    eventually("the recovery", || run(&rig, force).status.success().then_some(()));
+    let switch = "cluster region switch --to=west --accept-data-loss";
+    run(&rig, switch).fails_with("with --off home");
+    run(&rig, &format!("{switch} --off={}", rig.addr(0))).fails_with(&rig.addr(1));
+    let line = run(&rig, &format!("{switch} --off=home")).success().last();
+    assert_eq!((&line["how"], &line["seq"]), (&json!("forced"), &seq));
+    assert_eq!(rig.get(WEST, 0), "kept");
+}

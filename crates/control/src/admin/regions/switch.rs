@@ -13,12 +13,14 @@ use crate::admin::census;
 use crate::admin::consent::Consent;
 use crate::admin::desk::Counts;
 use crate::admin::fleet::{self, Fleet, Patience, Report};
+use crate::admin::off::Off;
 use crate::admin::succession::seq_of;
 use crate::{map, regions};
 
 pub struct Switch {
     pub to: String,
     pub consent: Consent,
+    pub off: Off,
     pub patience: Patience,
 }
 

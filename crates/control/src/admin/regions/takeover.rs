@@ -12,7 +12,7 @@ use super::switch::Switch;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Report};
 use crate::admin::span::Span;
 use crate::admin::succession::{extent, seq_of};
-use crate::admin::{census, create};
+use crate::admin::{catalogue, census, create};
 use crate::map::{self, CATALOGUE};
 
 /// How long voters that answer have to elect a leader, which loses nothing.
@@ -89,17 +89,33 @@ pub(super) async fn check(
             fleet::list(&lines)
         );
     }
+    let lost = map.regions.as_ref().map_or("", |order| &order.standby);
+    if args.off.is_given() && !args.off.names(lost) {
+        let hosts = orphans.iter().flat_map(|(_, reports)| reports).map(|it| it.host.clone());
+        args.off.check(fleet, &Vec::from_iter(hosts)).await?;
+    }
     let catalogue = map::placement(map, CATALOGUE).context("a takeover needs a catalogue")?;
     let began = fleet.stopwatch();
     // A follower passes what it cannot answer on to its leader.
-    while !fleet.survey(catalogue, census::PATIENCE / 2).await.iter().any(Report::serves) {
+    let witness = loop {
+        let reports = fleet.survey(catalogue, census::PATIENCE / 2).await;
+        if let Some(report) = reports.into_iter().find(Report::serves) {
+            break report.host;
+        }
         ensure!(
             began.elapsed() < 2 * ELECTING,
             "nothing was changed, since no node of the catalogue has a leader, and only that can stop \
              the other region. If two of its nodes are gone, recover it first"
         );
         fleet.sleep(Duration::from_millis(200)).await;
-    }
+    };
+    // The nodes refuse likewise, but only after the order has been given.
+    let unlisted = catalogue::unlisted(fleet, &witness).await.unwrap_or_default();
+    ensure!(
+        args.off.is_given() || orphans.iter().all(|it| !unlisted.contains(&it.0.partition)),
+        "nothing was changed, since the catalogue has lost its lists, and cannot stop the nodes in \
+         {lost} if they are only cut off. Turn them off, and run this again with --off {lost}"
+    );
     Ok(())
 }
 
@@ -129,7 +145,7 @@ pub(super) async fn revive(
             let refusals = match best_from(&heirs, least) {
                 Ok(best) => {
                     complete = completeness(&best, asked);
-                    force(fleet, map, &best).await
+                    force(fleet, map, &best, args.off.is_given()).await
                 }
                 Err(why) => Err(why),
             };
@@ -175,8 +191,13 @@ fn completeness(heirs: &[&Description], asked: SystemTime) -> Option<Complete> {
 }
 
 /// Asks each of `heirs` in turn, until one has agreed or may have.
-async fn force(fleet: &Fleet, map: &ClusterMap, heirs: &[&Description]) -> Result<(), String> {
-    let request = ForceRecoverRequest { takes_over: true, ..<_>::default() };
+async fn force(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    heirs: &[&Description],
+    others_are_off: bool,
+) -> Result<(), String> {
+    let request = ForceRecoverRequest { takes_over: true, others_are_off, ..<_>::default() };
     let mut refusals = Vec::new();
     for heir in heirs {
         fleet.share(&heir.addr, map).await.ok();
@@ -186,7 +207,7 @@ async fn force(fleet: &Fleet, map: &ClusterMap, heirs: &[&Description]) -> Resul
         let Err(status) = answer else {
             let name = map::name(heir.seat.as_ref().map_or(0, |seat| seat.partition));
             let (addr, extent) = (&heir.addr, extent(heir));
-            tracing::warn!("{name}: {addr}, {extent}, takes over once the old leases end");
+            tracing::warn!("{name}: {addr}, {extent}, takes over once the old nodes have stopped");
             return Ok(());
         };
         refusals.push(format!("{}: {}", heir.addr, status.message()));
