@@ -33,6 +33,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [roads-not-taken](commits/roads-not-taken.md) | Three gains that would bend a rule: lazy shard logs, logs made ahead, and a late sync of the mark |
 | [append](commits/append.md) | Appending after keys that were put |
 | [numbers](commits/numbers.md) | Keeping each prefix's highest number exactly, through moves and revivals |
+| [imports-after-a-revival](commits/imports-after-a-revival.md) | Why an append skips past an import once a pool has leapt |
 | [returned](commits/returned.md) | When a root counts as returned |
 | [unreturned](commits/unreturned.md) | Checkpoints that pass the last returned root |
 | [appends](commits/appends.md) | One system call for a batch's appends, and where the bytes go |

@@ -65,6 +65,7 @@ impl Translator {
         let nowhere = Copy { number: 0, first_shard: DEEDS_SHARD, shards: 1 };
         let copy = seat.map_or(nowhere, |seat| seat.copy);
         self.begin(group, position, copy)?;
+        commit.check_counts()?;
         let (keyed, mut digest) = (once::take(commit)?, Digest(commit.skip_unchanged.into()));
         for Condition { shard, key, expect } in &mut commit.conditions {
             let (tag, number, value) = match expect {

@@ -49,6 +49,14 @@ pub mod limits {
     pub const SHARDS: u32 = 65_536;
 }
 
+/// The most operations in a commit that a node has placed in a copy. A rule becomes three, a letter up to
+/// two, and an idempotency key two.
+pub(crate) const PLACED_OPS: usize = 4 * limits::COMMIT_OPS;
+/// Its tenure, its idempotency key, and its hold.
+const ADDED_CONDITIONS: usize = 3;
+/// More than an idempotency key adds to a commit, as it is sent or with its record.
+const KEYED_BYTES: usize = 512;
+
 /// Digits that [`Op::Append`] adds to its prefix: enough for any `seq`.
 pub const NUMBER_DIGITS: usize = 20;
 
@@ -453,9 +461,25 @@ impl Commit {
         conditions.chain(ops.map(|op| (op.shard(), op.lengths())))
     }
 
+    /// Checks how many operations and conditions its caller has given it. A node does so before it adds any.
+    pub fn check_counts(&self) -> Result<(), String> {
+        self.check_counts_within(
+            limits::COMMIT_OPS,
+            limits::COMMIT_OPS + usize::from(self.is_keyed()),
+        )
+    }
+
+    fn check_counts_within(&self, ops: usize, conditions: usize) -> Result<(), String> {
+        within("commit", self.ops.len(), ops, "operations")?;
+        within("commit", self.conditions.len(), conditions, "conditions")
+    }
+
     fn check(&self, shards: u32) -> Result<(), String> {
-        within("commit", self.ops.len(), limits::COMMIT_OPS, "operations")?;
-        within("commit", self.conditions.len(), limits::COMMIT_OPS, "conditions")?;
+        let is_placed = self.conditions.iter().any(|it| matches!(it.expect, Expect::Tenure(_)));
+        match is_placed {
+            true => self.check_counts_within(PLACED_OPS, limits::COMMIT_OPS + ADDED_CONDITIONS)?,
+            false => self.check_counts()?,
+        }
         if self.group.is_none() && !self.letters.is_empty() {
             return Err("only a group's commit can send to another group".into());
         }
@@ -467,8 +491,7 @@ impl Commit {
                     SCOPED.escape_ascii()
                 ));
             }
-            let is_tenure = |it: &Condition| matches!(it.expect, Expect::Tenure(_));
-            if id.scope.is_some() && !self.conditions.iter().any(is_tenure) {
+            if id.scope.is_some() && !is_placed {
                 return Err("an identity with a scope needs a tenure".into());
             }
         }
@@ -478,7 +501,8 @@ impl Commit {
             within("value", value, limits::VALUE_BYTES, "bytes")?;
             total += key + end + value;
         }
-        within("commit", total, limits::COMMIT_BYTES, "bytes")?;
+        let added = if self.is_keyed() { KEYED_BYTES } else { 0 };
+        within("commit", total.saturating_sub(added), limits::COMMIT_BYTES, "bytes")?;
 
         let mut appends = BTreeSet::new();
         for op in &self.ops {

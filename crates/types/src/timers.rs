@@ -22,7 +22,7 @@ pub const PLACE_DIGITS: usize = 5;
 pub const QUEUE: [u8; 2] = [OWN, b'x'];
 
 const TAIL: usize = 2 * (DIGITS + 1) + PLACE_DIGITS;
-const _: () = assert!(limits::COMMIT_OPS < 1 << (4 * PLACE_DIGITS));
+const _: () = assert!(crate::commit::PLACED_OPS < 1 << (4 * PLACE_DIGITS));
 
 /// How far a copy's clock is ahead of its partition's. It is stored as a reading of each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use super::Room;
 pub(crate) enum Purpose {
     /// It adds data.
     Put,
-    /// Retention's.
+    /// Retention's. In a pool, whose rules delete as callers do, an idempotency key's.
     Expiry,
     /// A caller's that adds no data.
     Delete,

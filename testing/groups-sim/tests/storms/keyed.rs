@@ -8,7 +8,9 @@ use std::time::Duration;
 use shardroot_groups::once::{Attempt, TakeBack};
 use shardroot_groups::timers::{Agenda, Timekeeper};
 use shardroot_groups::{Position, Seat, Translator};
-use shardroot_store::{Bytes, Cause, Commit, CommitError, Expect, Group, Outcome, Scan, Store};
+use shardroot_store::{
+    Bytes, Cause, Commit, CommitError, Expect, Group, Outcome, Scan, Store, limits,
+};
 
 use crate::races::founded;
 use crate::rounds::chain_of_appends;
@@ -253,4 +255,43 @@ fn a_restore_of_its_group_ends_only_the_keys_of_later_saved_commits() {
     assert!(replayed > undone);
     tenant.wait(&storm, 9);
     assert_eq!(tenant.keyed(&commit, "undone").unwrap().seq, replayed, "it has a whole new life");
+}
+
+/// Bug 1833.
+#[test]
+fn what_a_node_adds_counts_against_no_limit() {
+    let storm = founded();
+    let tenant = Tenant::new(&storm);
+    let more =
+        |all: Commit, n| all.when(0, format!("{n}"), Expect::Absent).delete(0, format!("{n}"));
+    let full = (0..limits::COMMIT_OPS).fold(Commit::new(), more);
+    tenant.keyed(&full, "k").unwrap();
+    for mut over in [full.clone().delete(0, "k"), full.when(0, "k", Expect::Absent)] {
+        let group = (&tenant.group, Position::of(b"acme"));
+        assert!(Translator::default().commit(group, Some(&tenant.seat), &mut over).is_err());
+    }
+}
+
+/// Bug 1793.
+#[test]
+fn records_leave_a_full_disk_its_room_for_deletes() {
+    let mut storm = founded();
+    let long = |all: Commit, n| all.delete(0, vec![n; 3000]);
+    let (tenant, commit) = (Tenant::new(&storm), (0..10).fold(Commit::new(), long));
+    storm.partitions[tenant.index].fill(true);
+    // Deletes that outrun the freeing of space are refused for a while.
+    let is_saved = |n: &u32| {
+        let patient = |_| {
+            tenant.keyed(&commit, &n.to_string()).is_ok() || {
+                storm.world.run_for(Duration::from_secs(2));
+                false
+            }
+        };
+        (0..10).any(patient)
+    };
+    let saved = (0..1000).take_while(is_saved).count();
+    assert!((10..1000).contains(&saved), "{saved} deletes could have a key");
+    tenant.send(commit.clone()).unwrap();
+    tenant.wait(&storm, 12);
+    tenant.keyed(&commit, "later").unwrap();
 }

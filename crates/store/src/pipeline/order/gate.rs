@@ -6,6 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use shardroot_types::once;
+
 use crate::event::Event;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::encoded::{Asked, Encoded};
@@ -42,6 +44,8 @@ pub(super) struct Gate {
     paid_by: Vec<u64>,
     /// When a put first had to wait, since the last that had room.
     crowded_since: Option<Duration>,
+    /// The price of what has been [lent](Self::lend) the deletes' room, and since when.
+    lent: (Room, Duration),
 }
 
 /// What one draft is judged by.
@@ -105,7 +109,13 @@ impl Limits {
 impl Gate {
     pub fn new(shards: u32) -> Self {
         let paid_by = vec![0; shards as usize];
-        Self { batches: VecDeque::new(), total: Room::NONE, paid_by, crowded_since: None }
+        Self {
+            batches: VecDeque::new(),
+            total: Room::NONE,
+            paid_by,
+            crowded_since: None,
+            lent: (Room::NONE, Duration::ZERO),
+        }
     }
 
     /// Forgets the batches after `index`.
@@ -160,6 +170,8 @@ impl Gate {
         }
         if purpose == Purpose::Put {
             self.crowded_since = None;
+        } else if commit.has_puts && !limits.fits(Purpose::Put, price) && remembers_a_try(commit) {
+            self.lend(limits, price)?;
         }
         limits.spent = limits.spent + price;
         if limits.is_tight {
@@ -170,6 +182,22 @@ impl Gate {
                 shared.space.make_way(need);
             }
         }
+        Ok(())
+    }
+
+    /// Lets a commit that adds no data remember its try, in the deletes' room. Such commits may free nothing,
+    /// and what they leave needs room to be deleted again. So in one life of a record they get only as much
+    /// as is then left, and none of the last that deletes have.
+    fn lend(&mut self, limits: &Limits, price: Room) -> Result<(), Stop> {
+        if limits.now > self.lent.1 + once::LIFE {
+            self.lent = (Room::NONE, limits.now);
+        }
+        let lent = self.lent.0 + Room { files: 0, ..price };
+        if !limits.fits(Purpose::Expiry, lent + price) {
+            let why = "the disk is too full for more idempotency keys; send deletes without one, or free space";
+            return Err(Stop::Failed(CommitError::Refused(Cause::DiskFull, why.into())));
+        }
+        self.lent.0 = lent;
         Ok(())
     }
 
@@ -218,6 +246,16 @@ fn puts_only_records(commit: &Encoded) -> bool {
         }
         Asked::Logged(_) => true,
         Asked::Add { .. } | Asked::Append { .. } | Asked::PutWith { .. } => false,
+    })
+}
+
+/// Whether `commit`, which puts only records, has an idempotency key's, under `!i`, or a letter's stub, under `!n`.
+fn remembers_a_try(commit: &Encoded) -> bool {
+    commit.ops().any(|(shard, op)| match op {
+        Asked::Logged(LoggedOp::Put { key, .. }) if shard != DEEDS_SHARD => {
+            matches!(key.split(|it| *it == b'!').nth(1), Some([b'i' | b'n', ..]))
+        }
+        _ => false,
     })
 }
 
