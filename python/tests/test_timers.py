@@ -114,7 +114,7 @@ def test_a_retry_sets_no_second_timer_and_another_duration_is_no_retry(pool, gro
     assert [key.encode() for key, _ in timers(pool, name)] == first.appended
 
 
-def test_conditions_see_a_key_until_its_delete_which_no_later_write_puts_off(group):
+def test_conditions_see_a_key_until_its_deadline_which_no_edit_puts_off(group):
     ops = Commit().put("c", "k", "1", expire_after=1).put("c", "long", "", expire_after=LONG)
     group.commit(ops.put("c", "k", "2"))
     with pytest.raises(Conflict):
@@ -174,7 +174,7 @@ def test_every_dump_has_the_timers_and_a_load_sets_them(pool, client, group, nam
 
     overdue = {"lane": "c", "key": "k", "value": "", "expire_after": "0ms"}
     cli(pool, "load", "--group", "overdue", input=json.dumps(overdue))
-    eventually(lambda: not keys(client.group("overdue")))
+    assert keys(client.group("overdue")) == []
 
 
 def test_a_load_that_is_cut_short_leaves_no_key_untimed_and_its_rerun_doubles_none(
@@ -191,7 +191,7 @@ def test_a_load_that_is_cut_short_leaves_no_key_untimed_and_its_rerun_doubles_no
     assert len(saved) == 1024 and saved == {key for key, _ in timers(pool, "rerun")}
     for flags in ([], [], ["--overwrite"]):
         cli(pool, "load", "--group", "rerun", *flags, input=dump)
-        assert len(timers(pool, "rerun")) == 1102
+        assert len(timers(pool, "rerun")) == 1100
 
 
 def test_the_loaded_timer_of_a_deleted_key_is_on_no_other_message(pool, client, group, name):

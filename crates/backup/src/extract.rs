@@ -23,7 +23,7 @@ const OP_BYTES: usize = 256;
 pub struct Extracted {
     /// It has no others, so its root, ages and clock are not the store's.
     pub snapshot: Snapshot,
-    /// What the partition's clock has reached at least, if a timer had started it.
+    /// What the partition's clock has reached at least, by any backup, if a timer had started it.
     pub clock: Option<u64>,
     /// Those of its commits at least. The ones after the last whole backup count as new.
     pub ages: Ages,
@@ -41,7 +41,8 @@ pub fn extract(
     work: &Work,
 ) -> Result<Extracted> {
     let (numbers, stock) = (Numbers::list(place)?, Stock::list(place)?);
-    let Route { head, covering, base, history } = Route::find(place, &numbers, &stock, target)?;
+    let route = Route::find(place, &numbers, &stock, target)?;
+    let Route { head, covering, base, history } = &route;
     let Contents { image, blobs } = match base {
         Some(base) => base.contents(place, &stock)?,
         None => Contents { image: Image::empty(covering.info), blobs: <_>::default() },
@@ -80,5 +81,6 @@ pub fn extract(
     save(draft)?;
     store.close()?;
     let snapshot = Snapshot::durable(env, <_>::default())?;
-    Ok(Extracted { snapshot, clock: (clock > 0).then_some(clock), ages })
+    let latest = (clock > 0).then(|| route.latest_clock(place, &stock)).transpose()?;
+    Ok(Extracted { snapshot, clock: latest.map(|it| it.max(clock)), ages })
 }

@@ -11,6 +11,7 @@ use shardroot_store::image::{self, Image, Piece, Staging};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info, Options, Seq, Store};
 
+use crate::error::unless_damaged;
 use crate::fork::Forks;
 use crate::layout::LEASES;
 use crate::pack::{self, Chunk, PackId, Stock};
@@ -149,7 +150,8 @@ impl Route {
             let ages = later.iter().flatten().map(|it| it.ages(&*env.clock)).next();
             history.replay(place, &env, (head, &ages.unwrap_or_default()), meter, options.clone())
         })?;
-        image::start_epoch(&env)?;
+        let is_timed = contents.image.times().0 > 0 || history.is_some();
+        image::start_epoch_at(&env, if is_timed { self.latest_clock(place, stock)? } else { 0 })?;
 
         // This also clears away what the steps above left behind.
         let store = Store::open_in(env, options)?;
@@ -164,6 +166,33 @@ impl Route {
         }
         site.finish(covering.label(), is_chosen)?;
         Ok(info)
+    }
+
+    /// The latest time that any backup shows the partition's clock to have reached since its root. Timers
+    /// count on to that, so a key that has expired stays gone.
+    pub fn latest_clock(&self, place: &Place, stock: &Stock) -> Result<u64> {
+        let clock = |it: &Record| {
+            Ok::<_, Error>(unless_damaged(it.contents(place, stock))?.map(|it| it.image.times().0))
+        };
+        let (numbers, mut newest) = (Numbers::list(place)?, None);
+        for &number in numbers.kept.range(self.covering.number..).rev() {
+            let Some(record) = unless_damaged(Record::read(place, number))? else { continue };
+            let continues = record.continues(&self.covering);
+            if record.info.id != self.covering.info.id || (!continues && newest.is_some()) {
+                continue;
+            }
+            match clock(&record)? {
+                // A later epoch may go back to another than this one, so dates bound what it adds.
+                Some(own) if continues => {
+                    let later = |(clock, time): (u64, u64)| {
+                        clock.min(own + time.saturating_sub(record.time))
+                    };
+                    return Ok(newest.map_or(own, later).max(own));
+                }
+                found => newest = newest.or(found.map(|it| (it, record.time))),
+            }
+        }
+        Ok(0)
     }
 
     /// Ends a restore that was interrupted once its store was whole, if that has this root.

@@ -58,6 +58,8 @@ pub enum Name {
     Gap(u64),
     /// The shard files in which damage was found, one path a line. The next open checks them again.
     Suspects,
+    /// A reading of the partition's clock and of this machine's. It is never synced, and may be missing.
+    Clock,
     /// A shard's carried parts up to this `seq`, which its log could not take.
     Aside(ShardId, Seq),
     /// A list that release 0.3.0 kept for observers. The upgrade removes it.
@@ -148,7 +150,7 @@ impl Name {
             | Name::Compacted
             | Name::Purged(_) => Dir::Top,
             Name::Draft(dir) => dir,
-            Name::Suspects | Name::Aside(..) | Name::Runs => Dir::Top,
+            Name::Suspects | Name::Clock | Name::Aside(..) | Name::Runs => Dir::Top,
             Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
             Name::ManifestTwin(_) | Name::PagesTwin(_) | Name::DraftTwin => Dir::Manifests,
@@ -209,6 +211,7 @@ impl Name {
             Name::Draft(_) => "draft".into(),
             Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
             Name::Gap(number) => format!("{number:010}.gap"),
+            Name::Clock => "clock".into(),
             Name::Runs => "runs".into(),
             Name::Suspects => "suspects".into(),
             Name::Aside(shard, seq) => format!("{shard:05}-{seq}.aside"),
@@ -249,6 +252,7 @@ impl Name {
                 Name::Install,
                 Name::Progress,
                 Name::Suspects,
+                Name::Clock,
                 Name::Runs,
                 Name::Dismantled,
             ])

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::Serialize;
 use shardroot_types::numbers::PrefixId;
-use shardroot_types::{Commit, DEEDS_SHARD, Expect, Op, Scan, Seq};
+use shardroot_types::timers::index;
+use shardroot_types::{Commit, DEEDS_SHARD, Expect, Level, Op, Scan, Seq};
 
 use crate::Positions;
 use crate::keys::Copy;
@@ -35,13 +36,14 @@ pub(crate) trait Edits: Sized {
     /// Has the commit's `seq` pass `seq`. Give each `token` no lower one than before.
     fn past(self, token: u64, seq: Seq) -> Self;
 
-    /// Makes empty deeds for `positions`, on a quarter of the store's `shards` at most.
+    /// Makes empty deeds for `positions`, on a quarter of the store's `shards` at most. They are `since` a
+    /// revival and a level.
     fn start(
         self,
         survey: &Survey,
         shards: u32,
         positions: &Positions,
-        revived: Seq,
+        since: (Seq, Level),
     ) -> Option<Self>;
 }
 
@@ -76,6 +78,7 @@ impl Edits for Commit {
 
     fn end(mut self, copy: Copy) -> Self {
         self.ops.extend(copy.all_shards().map(|shard| PrefixId::drop_aliases(shard, copy.number)));
+        self.ops.extend(crate::timers::end(copy));
         self
     }
 
@@ -96,7 +99,7 @@ impl Edits for Commit {
         survey: &Survey,
         shards: u32,
         positions: &Positions,
-        revived: Seq,
+        (revived, level): (Seq, Level),
     ) -> Option<Self> {
         let mut commit = self.when(DEEDS_SHARD, RETIREMENT, Expect::Absent);
         let room = new_copy(survey, shards, &[], (shards / 4).max(1))?;
@@ -106,6 +109,9 @@ impl Edits for Commit {
             let origin = survey.site.origin;
             let part = Part { copy, positions, origin, state: State::Owned, revived };
             commit = commit.record(part.key(), &part);
+            if level >= Level::SIX {
+                commit = commit.put(DEEDS_SHARD, index::indexed(copy.number), "");
+            }
             (copy.number, copy.first_shard) = (copy.number + 1, copy.all_shards().end);
         }
         Some(commit.unchanged(COPIES, survey.copies.as_ref()).record(COPIES, &(copy.number - 1)))

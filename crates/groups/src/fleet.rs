@@ -47,6 +47,11 @@ pub trait Fleet {
         0
     }
 
+    /// A level that the cluster has reached.
+    fn level(&self) -> shardroot_types::Level {
+        shardroot_types::Level::LOWEST
+    }
+
     /// Whether this node is of `partition`, and callers' commits there wait for a second copy.
     fn awaits_copy(&self, _partition: u32) -> bool {
         false

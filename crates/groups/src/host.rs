@@ -246,7 +246,9 @@ impl Host {
         let mut changes = feed.advance(CHANGES_BYTES)?;
         let moves = |op: &Op| {
             keys::of_op(op).is_some_and(|(_, key)| {
-                copy.holds(key, positions).is_some() || copy.spans_lanes(key, positions)
+                copy.holds(key, positions).is_some()
+                    || copy.spans_lanes(key, positions)
+                    || crate::timers::moved_hint(key, (copy, positions), copy).is_some()
             })
         };
         changes.iter_mut().for_each(|change| change.ops.retain(moves));

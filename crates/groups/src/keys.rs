@@ -5,14 +5,15 @@
 //! `Z` and two hex digits. So no stem begins with another, and none has a pattern's `*`.
 //!
 //! A group's *own keys*, such as its rules, have `!` after the group and no further `/`, so no pattern
-//! matches them. Their stem ends with the `!`, and they lie in the copy's first shard.
+//! matches them. Their stem ends with the `!`, and they lie in the copy's first shard. Only
+//! [marks](shardroot_types::timers::index) lie with their lanes.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub(crate) use shardroot_types::stored::hex;
-use shardroot_types::stored::{OWN, POSITION_DIGITS, Pieces, ends_of_pieces};
+use shardroot_types::stored::{MARKS, OWN, POSITION_DIGITS, Pieces, ends_of_pieces};
 pub use shardroot_types::stored::{group_len, hash};
 use shardroot_types::{Group, Op, Scan, ShardId, limits};
 
@@ -83,9 +84,12 @@ impl Copy {
         (number == self.number && positions.contains(stored.position)).then_some(stored)
     }
 
-    /// Whether an operation on `key` is about every lane of groups in `positions`. Its commit does just
+    /// Whether an operation on `key` is about every lane of groups in `positions`, or all their marks. Its commit does just
     /// what it would with that operation in each of this copy's shards.
     pub fn spans_lanes(&self, key: &[u8], positions: &Positions) -> bool {
+        if key.ends_with(&[OWN, MARKS]) && group_len(key) + 2 == key.len() {
+            return self.holds(key, positions).is_some();
+        }
         let mut pieces = key.splitn(4, |&byte| byte == b'/');
         let [Some(number), Some(group), Some(lane), rest] = [(); 4].map(|()| pieces.next()) else {
             return false;

@@ -5,11 +5,12 @@
 
 mod numbers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, join, join3};
+use shardroot_types::timers::index::{self, Hint};
 use shardroot_types::{
     Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
 };
@@ -73,6 +74,9 @@ struct Mover<'a, F> {
     pages: u64,
     chase: Chase,
     saved_at: Duration,
+    /// Whether the new copy is [indexed](index), and the shards whose flags this mover has drafted.
+    is_indexed: bool,
+    flagged: BTreeSet<ShardId>,
 }
 
 /// Some of the source's changes, and the `seq` up to which there are no others.
@@ -187,6 +191,8 @@ impl<F: Fleet> Pool<F> {
             pages,
             chase,
             saved_at: self.0.now(),
+            is_indexed: target.indexed.contains(&part.value.copy.number),
+            flagged: BTreeSet::new(),
         };
         let ended = match mover.run().await {
             Err(Fault::Unavailable(why)) => {
@@ -210,6 +216,15 @@ impl<F: Fleet> Mover<'_, F> {
         self.check_target()?;
         if self.progress.value.feed == 0 {
             (self.progress.value.feed, self.fetched) = (source.seq, source.seq);
+            // No node of an earlier release is left then, so every mover will make the hints.
+            if source.indexed.contains(&self.booked.from.number) {
+                self.push(Op::Put {
+                    shard: DEEDS_SHARD,
+                    key: index::indexed(self.to().number),
+                    value: Bytes::new(),
+                });
+                self.is_indexed = true;
+            }
         }
         self.numbers().await?;
         self.pages().await?;
@@ -325,8 +340,13 @@ impl<F: Fleet> Mover<'_, F> {
             }
         };
         let bytes: usize = entries.iter().map(|it| it.key.len() + it.value.len()).sum();
+        let mut last = None;
         for Item { key, value, version } in entries {
             if let Some((shard, key)) = self.adopt(&key) {
+                let hint = Hint::of(&key).filter(|_| self.is_indexed);
+                if let Some(hint) = hint.filter(|_| std::mem::replace(&mut last, hint) != hint) {
+                    self.push(Op::Put { shard, key: hint.key(), value: Bytes::new() });
+                }
                 self.push(Op::PutAt { shard, key, value, version });
             }
         }
@@ -501,23 +521,30 @@ impl<F: Fleet> Mover<'_, F> {
 
     /// Where a `key` of the source goes, if it is one that moves.
     fn adopt(&self, key: &[u8]) -> Option<(ShardId, Bytes)> {
-        let stored = self.booked.from.holds(key, &self.booked.positions)?;
+        let Move { from, positions, .. } = self.booked;
+        if let Some(hint) = timers::moved_hint(key, (*from, positions), self.to()) {
+            return Some((self.to().first_shard, hint));
+        }
+        let stored = from.holds(key, positions)?;
         let lane = crate::numbers::lane_of_marker(key).unwrap_or_else(|| keys::hash(stored.stem));
         Some((self.to().shard_of(lane), self.to().key(stored.portable)))
     }
 
-    /// A commit that [spans lanes](Copy::spans_lanes) has that operation in several shards, and besides
+    /// A commit that [spans lanes](Copy::spans_lanes) has such operations in several shards, and besides
     /// it changes only its group's own keys.
     fn adopt_all(&self, ops: Vec<Op>) -> Vec<Op> {
         let Move { from, positions, .. } = self.booked;
         let spans = |op: &Op| keys::of_op(op).is_some_and(|it| from.spans_lanes(it.1, positions));
         let (wide, others): (Vec<_>, Vec<_>) = ops.into_iter().partition(spans);
         let mut all = Vec::new();
-        if let Some((_, key)) = wide.first().and_then(keys::of_op) {
-            assert!(wide.iter().filter_map(keys::of_op).all(|other| other.1 == key));
-            let key = self.to().key(&key[from.key(b"").len()..]);
-            let adopt = |shard| self.adopt_op(wide[0].clone(), |_| Some((shard, key.clone())));
-            all.extend(self.to().all_shards().filter_map(adopt));
+        let mut seen = BTreeSet::new();
+        for op in &wide {
+            let (_, key) = keys::of_op(op).expect("it changes keys");
+            if seen.insert(key) {
+                let key = self.to().key(&key[from.key(b"").len()..]);
+                let adopt = |shard| self.adopt_op(op.clone(), |_| Some((shard, key.clone())));
+                all.extend(self.to().all_shards().filter_map(adopt));
+            }
         }
         all.extend(others.into_iter().filter_map(|op| self.adopt_op(op, |key| self.adopt(key))));
         all
@@ -538,6 +565,12 @@ impl<F: Fleet> Mover<'_, F> {
     }
 
     fn push(&mut self, op: Op) {
+        if let Op::PutAt { shard, ref key, .. } = op
+            && index::is_mark(key)
+            && self.flagged.insert(shard)
+        {
+            self.push(Op::Put { shard, key: index::flag(self.to().number), value: Bytes::new() });
+        }
         self.draft_bytes += op.bytes().max(KEY_BYTES);
         self.draft.push(op);
     }

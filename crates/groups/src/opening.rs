@@ -58,7 +58,12 @@ impl<F: Fleet> Pool<F> {
             let survey = self.list(site.partition).await?.survey;
             let shards = self.room(*site, 0..0).await?.shards;
             let commit = Commit::new().when(DEEDS_SHARD, FOUNDERS, Expect::Absent);
-            let commit = commit.record(FOUNDERS, &founders).start(&survey, shards, &share, 0);
+            let commit = commit.record(FOUNDERS, &founders).start(
+                &survey,
+                shards,
+                &share,
+                (0, self.0.level()),
+            );
             self.step(&survey, commit.ok_or_else(|| no_shards(&survey))?, Carry::Nothing).await?;
         }
         for survey in &surveys {

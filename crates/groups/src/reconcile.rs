@@ -187,8 +187,9 @@ impl<F: Fleet> Pool<F> {
             commit.ops.extend(self.shifts(survey, &won, revived).await?);
             if heir.is_some_and(|heir| heir.site == survey.site) {
                 let shards = self.room(survey.site, 0..0).await?.shards;
-                commit =
-                    commit.start(survey, shards, lost, revived).ok_or_else(|| no_shards(survey))?;
+                commit = commit
+                    .start(survey, shards, lost, (revived, self.0.level()))
+                    .ok_or_else(|| no_shards(survey))?;
                 decided.push((lost.clone(), Verdict::Emptied));
             }
             if decided.iter().any(|it| it.1 != Verdict::Kept) {

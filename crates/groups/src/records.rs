@@ -8,6 +8,7 @@
 //! | `s/copies` | The highest number that it has given to a copy |
 //! | `s/founders` | The stores among which the pool's positions were first shared |
 //! | `s/clock/COPY` | The [`Skew`] of a copy that came with a clock |
+//! | `s/indexed/COPY` | Nothing. All of that copy's timers are in its [index] |
 //! | `s/legal/COPY/GROUP/NAME` | A [legal hold](crate::legal) |
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `s/lone` | Nothing. It has taken a range that a lone node of 0.5.0 may have had |
@@ -21,7 +22,7 @@
 //! | `t/PARTITION` | Its own site, and a `seq` up to which no seal for that target can thaw |
 //! | `a/COPY` | The ages that came with a copy. The version is the `seq` of its take |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardroot_types::SURVEYED;
-use shardroot_types::timers::Skew;
+use shardroot_types::timers::{Skew, index};
 use shardroot_types::{Answer, DEEDS_SHARD, Error, Item, Origin, Page, Reads, Result, Scan, Seq};
 
 use crate::keys::Copy;
@@ -229,6 +230,8 @@ pub struct Survey {
     pub retirement: Option<Saved<Retirement>>,
     /// Those of its copies that have any, by their numbers.
     pub skews: BTreeMap<u32, Skew>,
+    /// The numbers of those that are [indexed](index).
+    pub indexed: BTreeSet<u32>,
     /// Whether it has taken a range that a lone node of 0.5.0 may have had, and lost commits of unnoticed.
     pub took_from_lone: bool,
     /// Those of all its copies.
@@ -302,6 +305,7 @@ impl Survey {
             retirement: find(entries, RETIREMENT)?,
             skews: entries.iter().filter_map(skew_in).collect::<Result<_>>()?,
             took_from_lone: find::<()>(entries, LONE)?.is_some(),
+            indexed: entries.iter().filter_map(indexed_in).collect(),
             legal: LegalHolds::among(entries)?,
         })
     }
@@ -370,6 +374,10 @@ impl Survey {
             self.site.partition
         )))
     }
+}
+
+fn indexed_in(Item { key, .. }: &Item) -> Option<u32> {
+    crate::keys::hex(key.strip_prefix(index::INDEXED.as_bytes())?)?.try_into().ok()
 }
 
 fn skew_in(Item { key, value, .. }: &Item) -> Option<Result<(u32, Skew)>> {

@@ -91,8 +91,8 @@ impl Translator {
             };
             commit.ops = copy.all_shards().map(erase).collect();
             // Timers and loads have keys' names.
-            for Scan { shard, start, end, .. } in
-                [loads::scan(copy, &start), timers::scan(copy, &group.name)]
+            for Scan { shard, start, end, .. } in timers::marks(copy, &start)
+                .chain([loads::scan(copy, &start), timers::scan(copy, &group.name)])
             {
                 commit.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
             }

@@ -1,13 +1,18 @@
 //! A group's [timers]. These always hold:
 //!
 //! 1. A key never goes early. Time is lost while no copy runs, and while its range is sealed.
-//! 2. By the partition's clock, no linearizable read that begins 100 ms after the deadline shows it.
-//!    If commits stall, such a read waits.
-//! 3. Only a saved delete hides it, so all copies agree and nothing reappears.
+//! 2. By the partition's clock, no read that begins 100 ms after the deadline shows it. If its delete
+//!    is late, such a read waits. No commit sees it after the deadline at all.
+//! 3. Only a saved delete hides it from a linearizable read, so all copies agree and nothing reappears.
 //! 4. Nothing is written until a timer is due, and then only its key's shard and the copy's first.
+//! 5. Any delete of the key ends its timer. The store sees to that, by the [index](timers::index).
 
 #[cfg(feature = "host")]
 mod agenda;
+#[cfg(feature = "host")]
+mod indexer;
+#[cfg(feature = "host")]
+mod search;
 #[cfg(feature = "host")]
 mod timekeeper;
 
@@ -15,15 +20,18 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardroot_types::timers::index::{self, Hint};
 use shardroot_types::timers::{self, PLACE_DIGITS, QUEUE, Skew};
 use shardroot_types::{Blank, DEEDS_SHARD, Fill, Group, Item, Op, Scan};
 
 #[cfg(feature = "host")]
 pub use self::agenda::Agenda;
 #[cfg(feature = "host")]
+pub use self::indexer::Indexer;
+#[cfg(feature = "host")]
 pub use self::timekeeper::{Expiry, Timekeeper};
-use crate::Position;
 use crate::keys::{self, Copy};
+use crate::{Position, Positions};
 
 /// A timer on a caller's key, as a dump has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +67,35 @@ pub fn queue(copy: Copy, (position, name): (Position, &[u8])) -> Bytes {
 /// All of them.
 pub fn scan(copy: Copy, name: &[u8]) -> Scan {
     Scan::prefix(copy.first_shard, queue(copy, (Position::of(name), name)))
+}
+
+/// The marks of the group of the stored `key`, in each shard of `copy`.
+pub(crate) fn marks(copy: Copy, key: &[u8]) -> impl Iterator<Item = Scan> {
+    let prefix = Bytes::from(index::marks(key));
+    copy.all_shards().map(move |shard| Scan::prefix(shard, prefix.clone()))
+}
+
+/// What a move to `to` makes of a `key` of the copy `from`, if that is a hint for any of `positions`.
+pub(crate) fn moved_hint(
+    key: &[u8],
+    (from, positions): (Copy, &Positions),
+    to: Copy,
+) -> Option<Bytes> {
+    let hint = Hint::parse(key).filter(|it| it.copy == from.number)?;
+    positions.contains(Position(hint.position)).then(|| Hint { copy: to.number, ..hint }.key())
+}
+
+/// The operations that remove what the index of `copy` has apart from its groups.
+pub(crate) fn end(copy: Copy) -> impl Iterator<Item = Op> {
+    let (start, end) = (index::flag(copy.number), Some(index::end(copy.number)));
+    let clear = move |shard| Op::DeleteRange {
+        shard,
+        start: start.clone(),
+        end: end.clone(),
+        before_seq: None,
+    };
+    let record = Op::Delete { shard: DEEDS_SHARD, key: index::indexed(copy.number) };
+    copy.all_shards().map(clear).chain([record])
 }
 
 /// The operation, at `place` in its commit, that has the stored `key` deleted `after` that long. If the
@@ -132,7 +169,21 @@ pub(crate) fn has_run_out(op: &Op) -> bool {
 
 /// The stored key that `timer` deletes.
 fn target(timer: &Item) -> Bytes {
-    [&timer.key[..keys::group_len(&timer.key)], &timer.value].concat().into()
+    index::target(&timer.key, &timer.value).into()
+}
+
+/// The same, with its shard.
+#[cfg(feature = "host")]
+fn place_of(copy: Copy, timer: &Item) -> (shardroot_types::ShardId, Bytes) {
+    let key = target(timer);
+    let stem = keys::split(&key).map_or(&[][..], |(_, stored)| stored.stem);
+    (copy.shard_of(keys::hash(stem)), key)
+}
+
+#[cfg(feature = "host")]
+fn unreadable() -> shardroot_types::Error {
+    let why = "a timer cannot be read by this release: use a newer one";
+    shardroot_types::Error::Invalid(why.into())
 }
 
 /// The bound below the timers in `queue` with that `deadline` or a later one.

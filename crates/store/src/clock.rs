@@ -28,6 +28,10 @@ pub(crate) struct Clock {
     offset: AtomicI64,
     /// How much earlier news of this term has shown that the last was held up.
     delay: AtomicU64,
+    /// The same with no bound, which a copy that lags far behind needs.
+    lag: AtomicU64,
+    /// The time that the last news had.
+    heard: AtomicU64,
     last: Mutex<Last>,
 }
 
@@ -68,7 +72,8 @@ impl Clock {
     /// One that has `time` now, and whose log ends at `seq` in `line`.
     pub fn new(machine: Arc<dyn crate::env::Clock>, time: u64, (seq, line): (Seq, u64)) -> Self {
         let last = Mutex::new(Last { seq: Some(seq), line, term: 0, heard_at: 0 });
-        let clock = Self { machine, offset: STOPPED.into(), delay: 0.into(), last };
+        let (delay, lag, heard) = (0.into(), 0.into(), time.into());
+        let clock = Self { machine, offset: STOPPED.into(), delay, lag, heard, last };
         clock.set(time, clock.ticks());
         clock
     }
@@ -79,6 +84,18 @@ impl Clock {
         Some(self.ticks().saturating_add_signed(offset))
     }
 
+    /// Whether it has started.
+    pub fn runs(&self) -> bool {
+        self.offset.load(SeqCst) != STOPPED
+    }
+
+    /// The least and the most that the leader's has, if this copy lacks no commit from before `staleness`.
+    pub fn leaders_when_stale(&self, staleness: u64) -> Option<[u64; 2]> {
+        let most = self.leaders()?.max(self.heard.load(SeqCst).saturating_add(staleness));
+        let lag = self.lag.load(SeqCst);
+        Some([most.min(self.now()? + lag), most])
+    }
+
     /// What the leader's is likely to have. It may be ahead, so nothing may be deleted by it.
     pub fn leaders(&self) -> Option<u64> {
         self.now().map(|now| now + self.delay.load(SeqCst))
@@ -87,7 +104,7 @@ impl Clock {
     /// Gives the time of the next batch. It takes no other copy's word until [`end`](Self::end).
     pub fn begin(&self) -> Moment {
         self.last.lock().seq = None;
-        self.delay.store(0, SeqCst);
+        self.forget_delay();
         let (offset, at) = (self.offset.load(SeqCst), self.ticks());
         Moment { time: at.saturating_add_signed(offset).max(1), at }
     }
@@ -111,7 +128,7 @@ impl Clock {
         }
         last.seq = Some(summary.head.seq);
         if std::mem::replace(&mut last.term, term) != term {
-            self.delay.store(0, SeqCst);
+            self.forget_delay();
         }
     }
 
@@ -142,7 +159,17 @@ impl Clock {
         let (expected, at) = (self.leaders().unwrap_or(0), self.ticks());
         let drift = at.saturating_sub(std::mem::replace(&mut last.heard_at, at)).div_ceil(DRIFT);
         self.delay.store(expected.saturating_sub(time + drift).min(MOST_DELAY), SeqCst);
+        let unbounded = self.now().map_or(0, |now| now + self.lag.load(SeqCst));
+        // In this order, so that no reader adds the new lag to the old time.
+        self.lag.store(0, SeqCst);
         self.set(time, at);
+        self.lag.store(unbounded.saturating_sub(time + drift), SeqCst);
+        self.heard.store(time, SeqCst);
+    }
+
+    fn forget_delay(&self) {
+        self.delay.store(0, SeqCst);
+        self.lag.store(0, SeqCst);
     }
 
     fn set(&self, time: u64, at: u64) {

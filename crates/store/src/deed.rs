@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Buf;
 
+use crate::bar::{Bar, ByKey};
 use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
-use crate::{Answer, Bytes, DEEDS_SHARD, Error, Page, Reads, Result, Scan, Seq};
+use crate::{Answer, Bytes, DEEDS_SHARD, Error, Page, Read, Reads, Result, Seq};
 
 /// A deed, and the tenure that some reads require of it.
 pub struct Deed {
@@ -16,20 +17,6 @@ pub struct Deed {
     held_at: AtomicU64,
     prefix_len: Option<fn(&[u8]) -> usize>,
     bar: Option<Box<Bar>>,
-}
-
-/// Timers that must be gone before some reads are answered. Until then those find nothing at hand.
-#[derive(Clone, Debug)]
-pub struct Bar {
-    /// Where they would be.
-    pub late: Scan,
-    /// Some are likely to be there, so a quick read does not look.
-    pub is_likely: bool,
-}
-
-impl Bar {
-    /// What a read that has waited in vain is told.
-    pub const MESSAGE: &str = "keys of this group have expired, and are still being deleted: retry";
 }
 
 impl Deed {
@@ -59,6 +46,31 @@ impl Deed {
         self.bar.as_deref()
     }
 
+    /// That bar, if each key that is found must pass it.
+    pub(crate) fn by_key(&self) -> Option<ByKey> {
+        self.bar()?.by_key
+    }
+
+    /// What was `found` for `reads`, if it passes that. `ask` reads at the same root.
+    pub(crate) fn sift(
+        &self,
+        (reads, mut found): (&[Read], Reads),
+        reach: Reach,
+        ask: impl Fn(&[Read]) -> Result<Lookup<Reads>>,
+    ) -> Result<Lookup<Reads>> {
+        let Some(by_key) = self.by_key() else { return Ok(Lookup::Found(found)) };
+        let ask = &mut |read| Ok(ask(&[read])?.map(|mut it| it.answers.remove(0)));
+        for pair in reads.iter().zip(&mut found.answers) {
+            match by_key.sift(pair, ask)? {
+                Lookup::Found(true) => {}
+                Lookup::Found(false) if reach == Reach::Disk => return Err(Bar::error()),
+                Lookup::Found(false) | Lookup::NeedsDisk => return Ok(Lookup::NeedsDisk),
+                Lookup::Gone => return Ok(Lookup::Gone),
+            }
+        }
+        Ok(Lookup::Found(found))
+    }
+
     /// Trims the keys that were `found`.
     pub(crate) fn trim(&self, found: &mut Reads) {
         let Some(prefix_len) = self.prefix_len else { return };
@@ -81,7 +93,7 @@ impl Deed {
         reach: Reach,
     ) -> Result<Lookup<()>> {
         let held = self.check_tenure(shared, deeds_changed, at, reach)?;
-        let Some(Bar { late, is_likely }) = self.bar() else { return Ok(held) };
+        let Some(Bar { late, is_likely, by_key: None }) = self.bar() else { return Ok(held) };
         held.and_then(|()| {
             if *is_likely && reach != Reach::Disk {
                 return Ok(Lookup::NeedsDisk);
@@ -89,7 +101,7 @@ impl Deed {
             let found = shared.tree(late.shard).scan(&shared.forest, late, at, reach)?;
             found.and_then(|page| match page == Page::default() {
                 true => Ok(Lookup::Found(())),
-                false if reach == Reach::Disk => Err(Error::Unavailable(Bar::MESSAGE.into())),
+                false if reach == Reach::Disk => Err(Bar::error()),
                 false => Ok(Lookup::NeedsDisk),
             })
         })

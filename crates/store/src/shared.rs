@@ -13,6 +13,7 @@ use futures_channel::oneshot;
 use parking_lot::{Mutex, RwLock};
 use shardroot_tree::retention::RULES_SHARD;
 
+use crate::anchor::Anchor;
 use crate::catalog::{Ages, Catalog, Info, Lines};
 use crate::clock::Clock;
 use crate::disk::Files;
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     pub marks: Mutex<Marks>,
     pub governor: Governor,
     pub clock: Clock,
+    pub anchor: Anchor,
     pub new_timers: NewTimers,
 
     /// A replica's listener. A lone store gets one if it becomes a replica.
@@ -200,6 +202,14 @@ impl Shared {
         if batch.summary.elapsed > 0 {
             self.new_timers.note(batch, self.visible.load().seq);
         }
+    }
+
+    /// The same for one that has just been ordered or heard of, so that its time is still true.
+    pub fn note_new_batch(&self, batch: &Batch) {
+        if batch.summary.elapsed > 0 && batch.summary.commits > 0 {
+            self.anchor.note((&self.env, &self.files), &batch.summary);
+        }
+        self.note_timers(batch);
     }
 
     pub fn published(&self) -> Arc<Published> {

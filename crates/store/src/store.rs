@@ -250,12 +250,15 @@ impl Store {
         for _ in 0..100 {
             self.check_open()?;
             let head = self.head();
-            let answer =
-                |()| read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, head, reach);
+            let ask = |reads: &[Read]| {
+                read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, head, reach)
+            };
+            let answer = |()| ask(reads);
             let found = match &self.deed {
                 Some(deed) => deed
                     .check(core, || self.deeds_changed(), head.seq, reach)
-                    .and_then(|it| it.and_then(answer)),
+                    .and_then(|it| it.and_then(answer))
+                    .and_then(|it| it.and_then(|found| deed.sift((reads, found), reach, ask))),
                 None => answer(()),
             };
             // A read writes nothing that all cores share, so a close cannot wait for it. One that a

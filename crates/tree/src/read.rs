@@ -104,7 +104,8 @@ impl<T> Lookup<T> {
         }
     }
 
-    fn map<U>(self, change: impl FnOnce(T) -> U) -> Lookup<U> {
+    /// The same with another answer.
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Lookup<U> {
         match self {
             Lookup::Found(found) => Lookup::Found(change(found)),
             Lookup::NeedsDisk => Lookup::NeedsDisk,

@@ -1,12 +1,17 @@
 //! The pieces of a key in a pooled store: `COPY/`, a *stem*, and the caller's key.
 //!
 //! A stem is a position in 12 hex digits and a group's name, then a lane between two `/`. The stem
-//! of one of a group's *own keys* ends with `!` instead, and such a key has no further `/`.
+//! of one of a group's *own keys* ends with `!` instead, and such a key has no further `/`. That of
+//! a [mark](crate::timers::index) goes on with `l` and its lane's hash, so it lies in that lane's shard.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Ends the stem of a group's own keys.
 pub const OWN: u8 = b'!';
+
+/// Follows that in a mark.
+pub const MARKS: u8 = b'l';
+const HASH_DIGITS: usize = 16;
 
 /// The length of a position in a key.
 pub const POSITION_DIGITS: usize = 12;
@@ -27,7 +32,12 @@ impl<'a> Pieces<'a> {
     /// Those of `key`, if it is a group's.
     pub fn of(key: &'a [u8]) -> Option<Self> {
         let mut ends = ends_of_pieces(key);
-        let own = || Some(group_len(key) + 1).filter(|&end| key.get(end - 1) == Some(&OWN));
+        let own = || match key.split_at(group_len(key)) {
+            (group, [OWN, MARKS, rest @ ..]) if rest.len() >= HASH_DIGITS => {
+                Some(group.len() + 2 + HASH_DIGITS)
+            }
+            (group, rest) => rest.starts_with(&[OWN]).then_some(group.len() + 1),
+        };
         let (start, end) = (ends.next()?, ends.nth(1).or_else(own)?);
         let (portable, stem) = (&key[start..], key.get(start..end)?);
         let position = hex(stem.get(..POSITION_DIGITS)?)?;
@@ -37,7 +47,11 @@ impl<'a> Pieces<'a> {
 
 /// Picks a lane's shard. Stored keys depend on it, so it may never change.
 pub fn hash(stem: &[u8]) -> u64 {
-    if stem.ends_with(&[OWN]) { 0 } else { xxh3_64(stem) }
+    match stem.split_last_chunk::<HASH_DIGITS>() {
+        _ if stem.ends_with(&[OWN]) => 0,
+        Some(([.., OWN, MARKS], lane)) => hex(lane).unwrap_or(0),
+        _ => xxh3_64(stem),
+    }
 }
 
 /// How many bytes of a stored key name its copy and its group.

@@ -2,9 +2,12 @@
 //!
 //! A *timer* is one of a group's own keys, `COPY/GROUP!xDEADLINE-SEQ-PLACE`. Its value is what follows
 //! the group in the key that it deletes. So a group's timers form a *queue*, in order of deadline.
+//! An [`index`] finds one by its key, and the queues by their deadlines.
 //!
 //! Deadlines are microseconds on the *clock* of their copy. That is the partition's, plus the
 //! [`Skew`] that the copy came with. Neither ever gains on real time.
+
+pub mod index;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -20,6 +23,9 @@ pub const DIGITS: usize = 14;
 pub const PLACE_DIGITS: usize = 5;
 /// What a queue's prefix has after its group.
 pub const QUEUE: [u8; 2] = [OWN, b'x'];
+
+/// Up to so many keys that one commit has given one duration are deleted in one commit.
+pub const TOGETHER: usize = 256;
 
 const TAIL: usize = 2 * (DIGITS + 1) + PLACE_DIGITS;
 const _: () = assert!(crate::commit::PLACED_OPS < 1 << (4 * PLACE_DIGITS));
@@ -116,7 +122,8 @@ pub fn numbered(ops: &[Op]) -> Vec<Numbered> {
 
 /// Adds `timers` to `ops`. Each comes with the place of the operation that it is for, in order.
 ///
-/// They go last, so that the others keep their places, unless one would then be taken for another's.
+/// They go last, so that the others keep their places, unless one would then be taken for another's,
+/// or for that of a key which was deleted and put again.
 pub fn attach(mut ops: Vec<Op>, timers: Vec<(usize, Op)>) -> Vec<Op> {
     let (count, owners) = (ops.len(), Vec::from_iter(timers.iter().map(|it| it.0)));
     ops.extend(timers.into_iter().map(|it| it.1));
@@ -125,7 +132,25 @@ pub fn attach(mut ops: Vec<Op>, timers: Vec<(usize, Op)>) -> Vec<Op> {
         let append = owner.and_then(|at| ops[at].numbered_by(at as u32)).map(|it| it.1);
         owner.is_none() || (!it.is_unclear && it.writer.map(|it| it.1) == append)
     };
-    if owners.is_empty() || numbered(&ops).iter().all(is_right) {
+    let outlives_its_key = || {
+        let key = |op| match op {
+            &Op::Put { shard, ref key, .. }
+            | &Op::PutWith { shard, ref key, .. }
+            | &Op::Add { shard, ref key, .. } => Some((shard, key)),
+            _ => None,
+        };
+        let deletes =
+            |op: &Op| matches!(op, Op::Delete { .. } | Op::DeleteRange { .. } | Op::Expire { .. });
+        let last = || {
+            HashMap::<_, _>::from_iter(
+                ops.iter().zip(0..).filter_map(|it| Some((key(it.0)?, it.1))),
+            )
+        };
+        ops.iter().any(deletes).then(last).is_some_and(|last| {
+            owners.iter().any(|&at| key(&ops[at]).is_some_and(|it| last[&it] > at))
+        })
+    };
+    if owners.is_empty() || (numbered(&ops).iter().all(is_right) && !outlives_its_key()) {
         return ops;
     }
     let mut timers = owners.iter().zip(ops.split_off(count)).peekable();

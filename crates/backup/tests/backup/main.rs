@@ -1,6 +1,7 @@
 //! Backups of real stores, restored and compared with a model.
 
 mod ageing;
+mod clock;
 mod clocks;
 mod costs;
 mod damage;

@@ -191,6 +191,7 @@ pub async fn run(
                 if let Some(left) = timer {
                     load.timers.add(&reader, (lane.clone(), key.clone()), left).await?;
                 }
+                let value = value.filter(|_| !load.timers.has_run_out(&lane, &key));
                 ensure!(
                     value.is_none_or(|value| entries.insert((lane, key), value).is_none()),
                     input.mistake("this key was given before")
@@ -251,10 +252,11 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
     if lane.is_none() && raw.shard.is_some() {
         return Err("a group has no shards: give this line a `lane`, or all of them --lane".into());
     }
-    // One that was due, or nearly so, runs for as little as a timer can.
+    // One that was nearly due runs for as little as a timer can.
     let timer = raw.expire_after.map(|it| it.parse::<Span>()).transpose()?;
-    let timer = timer.map(|Span(left)| left.max(*limits::TIMER.start()));
-    timer.map_or(Ok(()), timers::check)?;
+    let timer =
+        timer.map(|Span(it)| if it.is_zero() { it } else { it.max(*limits::TIMER.start()) });
+    timer.filter(|it| !it.is_zero()).map_or(Ok(()), timers::check)?;
     let value = Spelled::new("value", raw.value, raw.value_base64)?.take();
     let value = value.map(|it| (it, Duration::from_secs(raw.age_s.unwrap_or(0).min(OLDEST_S))));
     Ok(Line::Entry {

@@ -2,7 +2,7 @@
 //!
 //! A key ends with its earliest timer, so only that one counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -20,6 +20,7 @@ pub type Name = (Bytes, Bytes);
 pub struct Timers {
     /// The dump's, until their keys are saved.
     given: BTreeMap<Name, Duration>,
+    run_out: BTreeSet<Name>,
     /// Those that the group had when the first was given, as after a load that was cut short.
     there: Option<BTreeMap<Name, Duration>>,
 }
@@ -27,6 +28,11 @@ pub struct Timers {
 impl Timers {
     /// Takes one of the dump's, which is for `group`.
     pub async fn add(&mut self, group: &GroupReader, name: Name, left: Duration) -> Result<()> {
+        if left.is_zero() || self.run_out.contains(&name) {
+            self.given.remove(&name);
+            self.run_out.insert(name);
+            return Ok(());
+        }
         keep_earliest(&mut self.given, name, left);
         if self.there.is_none() {
             let (there, mut dump) = (self.there.insert(BTreeMap::new()), group.dump().await?);
@@ -49,7 +55,12 @@ impl Timers {
         self.given.get(name).copied()
     }
 
-    /// The same, unless a timer there stands for it.
+    /// Whether a timer of that key had no time left, so that the key must not come back.
+    pub fn has_run_out(&self, lane: &Bytes, key: &Bytes) -> bool {
+        self.run_out.contains(&(lane.clone(), key.clone()))
+    }
+
+    /// The same as [`given`](Self::given), unless a timer there stands for it.
     pub fn lacking(&self, name: &Name) -> Option<Duration> {
         let there = self.there.as_ref().and_then(|it| it.get(name));
         self.given(name).filter(|left| there.is_none_or(|it| *it > *left + SLACK))

@@ -37,7 +37,7 @@ impl dyn Disk + '_ {
         let works = || self.size(dir).and_then(|_| self.check_alive(dir)).is_ok();
         let can_be_spared = name.shard().is_some()
             || name.dir() == Dir::Manifests
-            || matches!(name, Name::Reserve | Name::Ballast | Name::Runs)
+            || matches!(name, Name::Reserve | Name::Ballast | Name::Clock | Name::Runs)
             || matches!(name, Name::Lock | Name::Watermark | Name::Segment { .. });
         insist(call, || can_be_spared && works())
     }

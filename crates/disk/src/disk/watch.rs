@@ -356,6 +356,6 @@ pub(super) fn segment_at(path: &Path) -> Option<Name> {
 /// Whether the store cannot do without `entry` of `dir`.
 fn is_needed(dir: Dir, entry: &str) -> bool {
     Name::parse(dir, entry).is_some_and(|name| {
-        !matches!(name, Name::Reserve | Name::Suspects | Name::Runs | Name::Gap(_))
+        !matches!(name, Name::Reserve | Name::Suspects | Name::Clock | Name::Runs | Name::Gap(_))
     }) || Dir::ALL.iter().any(|subdir| subdir.path() == dir.path().join(entry))
 }

@@ -29,7 +29,8 @@ impl Scope {
         let Self::Group(group) = self else { return Vec::new() };
         let (parts, copy) =
             (format!("{PARTS}{copy:x}/"), Copy { number: copy, first_shard: 0, shards: 1 });
-        let others = [parts.into(), timers::scan(copy, &group.name).start];
+        let queue = timers::scan(copy, &group.name).start;
+        let others = [parts.into(), shardroot_types::timers::index::marks(&queue).into(), queue];
         copy.lane_prefixes(group).into_iter().chain(others).collect()
     }
 

@@ -1,25 +1,24 @@
 //! The [`Timekeeper`].
 //!
-//! It learns of timers in two ways: it searches each deed once, and the store tells it of all that are
-//! set from then on. It keeps nothing that cannot be read again.
+//! It learns of timers in two ways: it [searches](Search) each deed, and the store tells it of all that
+//! are set. It keeps only the queues that are due soon, and nothing that cannot be read again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_store::timers::{self, PLACE_DIGITS, QUEUE};
-use shardroot_store::{
-    Bytes, Commit, Error, Expect, Item, Result, Scan, Seq, ShardId, Store, limits,
-};
+use shardroot_store::timers::{self, PLACE_DIGITS, TOGETHER, index};
+use shardroot_store::{Bytes, Commit, Error, Expect, Item, Result, Scan, Seq, Store, limits};
 
 use super::agenda::{Agenda, Queue};
-use super::{bound, target};
+use super::search::Search;
+use super::{bound, place_of, unreadable};
 use crate::keys::{self, Copy};
 use crate::records::{Part, Saved, Survey};
 
 /// The most timers that one commit ends: in a queue's first turn, and while it is behind. So a flood in
 /// many groups holds up another's for little, and other groups' commits never wait for long.
-const TURNS: [usize; 2] = [32, 256];
+const TURNS: [usize; 2] = [32, TOGETHER];
 /// The most bytes of values that one commit ends in a held group. That leaves room for their keys.
 const PRESERVED_BYTES: usize = 3 * limits::VALUE_BYTES;
 /// How many are read first. Most looks find one that is due, and the next.
@@ -27,8 +26,12 @@ const GLANCE: usize = 4;
 /// A slice takes no further queue once it has so many timers, and each look counts for some.
 const SLICE: usize = 1024;
 const LOOK: usize = 4;
-/// The most seeks of a search in one slice.
-const SEEKS: usize = 512;
+/// The most steps of searches in one slice.
+const STEPS: usize = 8;
+/// Searches look so many microseconds ahead. That is far more than lies between two slices.
+const AHEAD: u64 = 2_000_000;
+/// They wait while so many queues that they have found are yet to be done.
+const MOST_NEAR: usize = 1 << 15;
 /// A follower looks at a queue so many microseconds after it fell due, when its leader should be done.
 const FOLLOWERS_WAIT: u64 = 45_000;
 
@@ -41,8 +44,12 @@ pub struct Timekeeper {
     waiting: BTreeSet<(u64, Bytes)>,
     /// They take turns.
     behind: VecDeque<Bytes>,
-    /// The deeds that are still to be searched, each with where that goes on.
-    unsearched: VecDeque<(Saved<Part>, Bytes)>,
+    /// By their deeds' keys and tenures.
+    searches: BTreeMap<(Bytes, Seq), Search>,
+    /// On the partition's clock, how far they look.
+    horizon: u64,
+    /// One of them has yet to come that far, and could go on.
+    is_searching: bool,
     /// The `seq` of the last survey.
     surveyed: Option<Seq>,
     /// When the first queue in an `Expiry` fell due.
@@ -63,16 +70,19 @@ pub struct Expiry {
 impl Timekeeper {
     /// One that keeps `agenda`.
     pub fn new(agenda: Arc<Agenda>) -> Self {
-        let (opening, waiting, behind, unsearched, surveyed, expiring) = Default::default();
+        let (opening, waiting, behind, searches, horizon, surveyed, expiring) = Default::default();
+        let (is_searching, is_cut_short) = (false, false);
         Self {
             agenda,
             opening,
             waiting,
             behind,
-            unsearched,
+            searches,
+            horizon,
+            is_searching,
             surveyed,
             expiring,
-            is_cut_short: false,
+            is_cut_short,
         }
     }
 
@@ -85,17 +95,24 @@ impl Timekeeper {
         }
         assert!(self.expiring.is_none(), "the last slice was settled");
         let Some(now) = store.clock() else { return Vec::new() };
+        self.horizon = now + AHEAD;
         store.take_new_timers(|new| {
             if new.is_none() {
-                self.agenda.known.write().searched.clear();
-                self.unsearched.clear();
+                self.agenda.known.write().reach.clear();
+                self.searches.clear();
                 self.surveyed = None;
             }
             self.follow(survey);
-            new.into_iter().flatten().for_each(|it| self.note(survey, it.queue, it.deadline));
-            self.publish();
+            for it in new.into_iter().flatten() {
+                if self.must_remember(survey, &it.queue, it.deadline) {
+                    self.note(survey, it.queue, it.deadline);
+                }
+            }
+            self.publish(survey);
         });
-        let mut found = Vec::from_iter(self.search(store, survey).err().map(Err));
+        let urged = std::mem::take(&mut *self.agenda.urged.lock());
+        urged.into_iter().for_each(|queue| self.note(survey, queue, 0));
+        let mut found = Vec::from_iter(self.search(store, survey).into_iter().map(Err));
 
         let now = if leads { now } else { now.saturating_sub(FOLLOWERS_WAIT) };
         let (mut spent, mut turns_behind) = (0, self.behind.len());
@@ -110,24 +127,24 @@ impl Timekeeper {
             found.extend(self.turn(store, survey, (queue, leads.then_some(TURNS[1])), &mut spent));
             turns_behind -= 1;
         }
-        self.publish();
+        self.publish(survey);
         found
     }
 
     /// Takes back all of a slice's expiries, each with whether its commit is known to be saved.
     pub fn settle(&mut self, survey: &Survey, ended: impl IntoIterator<Item = (Expiry, bool)>) {
         for (Expiry { queue, rest, .. }, is_saved) in ended {
-            if is_saved { self.place(survey, queue, rest) } else { self.put_behind(queue) }
+            if is_saved { self.place_rest(survey, queue, rest) } else { self.put_behind(queue) }
         }
         self.expiring = None;
-        self.publish();
+        self.publish(survey);
     }
 
     /// How long it has nothing to do, unless new timers come. Those run for a second at least.
     pub fn rest(&self, store: &Store) -> Duration {
         let next =
             self.waiting.first().zip(store.clock()).map(|(it, now)| it.0.saturating_sub(now));
-        match self.behind.is_empty() && self.unsearched.is_empty() {
+        match self.behind.is_empty() && !self.is_searching {
             true => next.map_or(Duration::MAX, Duration::from_micros),
             false => Duration::ZERO,
         }
@@ -135,14 +152,20 @@ impl Timekeeper {
 
     /// Whether its last slice has left work that a leader should not put off.
     pub fn is_behind(&self) -> bool {
-        self.is_cut_short || !self.behind.is_empty()
+        self.is_cut_short || self.is_searching || !self.behind.is_empty()
+    }
+
+    /// How many queues it keeps in memory.
+    pub fn queues(&self) -> usize {
+        self.agenda.known.read().queues.len()
     }
 
     /// How long ago the oldest timer that it knows of fell due.
     pub fn lateness(&self, store: &Store, survey: &Survey) -> Duration {
         let known = self.agenda.known.read();
         let behind = self.behind.iter().map(|it| on_partition(survey, it, known.queues[it].due));
-        let due = behind.chain(self.waiting.first().map(|it| it.0)).min();
+        let due =
+            behind.chain(self.waiting.first().map(|it| it.0)).chain(self.unfound(survey)).min();
         Duration::from_micros(
             due.zip(store.clock()).map_or(0, |(due, now)| now.saturating_sub(due)),
         )
@@ -153,47 +176,87 @@ impl Timekeeper {
         if self.surveyed.replace(survey.seq) == Some(survey.seq) {
             return;
         }
-        let deeds = BTreeSet::from_iter(survey.deeds().map(name_of));
-        let searched = &mut self.agenda.known.write().searched;
-        searched.retain(|it| deeds.contains(it));
-        self.unsearched.retain(|it| deeds.contains(&name_of(&it.0)));
-        for deed in survey.deeds().filter(|it| !searched.contains(&name_of(it))) {
-            if self.unsearched.iter().all(|it| it.0 != *deed) {
-                self.unsearched.push_back((deed.clone(), Bytes::new()));
-            }
+        let (mut earlier, known) =
+            (std::mem::take(&mut self.searches), &mut *self.agenda.known.write());
+        for deed in survey.deeds() {
+            let (name, copy) = (name_of(deed), deed.value.copy);
+            let is_indexed = survey.indexed.contains(&copy.number);
+            let search = match earlier.remove(&name) {
+                Some(search) if search.is_indexed == is_indexed => search,
+                Some(_) => {
+                    // Its walk has found queues however far off they are.
+                    let start = copy.key(b"");
+                    let is_its = |it: &(u64, Bytes)| {
+                        it.1.starts_with(&start)
+                            && copy.holds(&it.1, &deed.value.positions).is_some()
+                    };
+                    for (_, queue) in self.waiting.extract_if(.., is_its) {
+                        known.queues.remove(&queue);
+                    }
+                    known.queues.shrink_to(2 * known.queues.len());
+                    Search::new(deed.clone(), is_indexed)
+                }
+                None => Search::new(deed.clone(), is_indexed),
+            };
+            self.searches.insert(name, search);
         }
+        known.reach = self.searches.iter().map(|(name, it)| (name.clone(), it.reach)).collect();
+        // Reads must not go by what was published for the queues that it has just forgotten.
+        self.agenda.publish(0, 0);
     }
 
-    /// Goes on looking for each group's first timer, with two seeks a group.
-    fn search(&mut self, store: &Store, survey: &Survey) -> Result<()> {
-        for _ in 0..SEEKS {
-            let Some((deed, mut start)) = self.unsearched.pop_front() else { break };
-            let Part { copy, positions, .. } = &deed.value;
-            let spans = positions.intervals().map(|it| copy.span(copy.first_shard, it));
-            let Some(span) = spans.into_iter().find(|it| it.end.as_ref() > Some(&start)) else {
-                self.agenda.known.write().searched.insert(name_of(&deed));
-                continue;
-            };
-            let first = match store.scan(span.clone().resume(start.clone()).limit(1)) {
-                Ok(mut page) => page.entries.pop(),
+    /// Takes the searches that are furthest behind some steps on. One's failure holds up no other.
+    fn search(&mut self, store: &Store, survey: &Survey) -> Vec<Error> {
+        let near = self.waiting.range(..(self.horizon + 1, Bytes::new()));
+        let is_full = self.waiting.len() + self.behind.len() >= MOST_NEAR
+            && near.take(MOST_NEAR).count() + self.behind.len() >= MOST_NEAR;
+        let lag = |(name, it): (&(Bytes, Seq), &Search)| {
+            let reach = survey.skew(it.deed.value.copy).to_partition(it.reach);
+            let horizon = survey.skew(it.deed.value.copy).to_copy(self.horizon);
+            (it.reach <= horizon && !is_full)
+                .then(|| (!it.is_indexed, reach, name.clone(), horizon))
+        };
+        let mut open = BTreeSet::from_iter(self.searches.iter().filter_map(lag));
+        let (mut errors, mut steps) = (Vec::new(), 0);
+        while steps < STEPS
+            && let Some((is_walk, _, name, horizon)) = open.pop_first()
+        {
+            let search = self.searches.get_mut(&name).expect("it was just listed");
+            let found = match search.step(store, horizon) {
+                Ok(found) => found,
                 Err(error) => {
-                    self.unsearched.push_back((deed, start));
-                    return Err(error);
+                    errors.push(error);
+                    continue;
                 }
             };
-            start =
-                first.as_ref().map_or(span.end.expect("a span ends"), |Item { key, .. }| {
-                    let group = &key[..keys::group_len(key)];
-                    let queue = [group, &QUEUE].concat();
-                    // Both `!` and `/` lie below `0`, and no byte of a name does.
-                    if *key < queue { queue } else { [group, b"0"].concat() }.into()
-                });
-            if let Some((queue, deadline)) = first.as_ref().and_then(|it| timers::split(&it.key)) {
-                self.note(survey, Bytes::copy_from_slice(queue), deadline);
-            }
-            self.unsearched.push_front((deed, start));
+            let (reach, skew) = (search.reach, survey.skew(search.deed.value.copy));
+            steps += usize::from(reach <= horizon || !found.is_empty());
+            found.into_iter().for_each(|(queue, deadline)| self.note(survey, queue, deadline));
+            self.agenda.known.write().reach.insert(name.clone(), reach);
+            open.extend(
+                (reach <= horizon).then(|| (is_walk, skew.to_partition(reach), name, horizon)),
+            );
         }
-        Ok(())
+        self.is_searching = !open.is_empty();
+        errors
+    }
+
+    /// On the partition's clock, the deadlines at which the searches that have begun stand.
+    fn unfound(&self, survey: &Survey) -> impl Iterator<Item = u64> {
+        let open = self.searches.values().filter(|it| (1..u64::MAX).contains(&it.reach));
+        open.map(|it| survey.skew(it.deed.value.copy).to_partition(it.reach))
+    }
+
+    /// Whether no search will find `queue` in time for a timer with that `deadline`.
+    fn must_remember(&mut self, survey: &Survey, queue: &[u8], deadline: u64) -> bool {
+        let Some(deed) = deed_of(survey, queue) else { return false };
+        let (name, horizon) = (name_of(deed), survey.skew(deed.value.copy).to_copy(self.horizon));
+        let Some(search) = self.searches.get_mut(&name) else { return false };
+        let (before, must) = (search.reach, search.leaves_to_memory(deadline, horizon));
+        if search.reach != before {
+            self.agenda.known.write().reach.insert(name, search.reach);
+        }
+        must
     }
 
     /// Takes in that `queue` has a timer with that `deadline`.
@@ -244,7 +307,7 @@ impl Timekeeper {
                 }
             };
         if due.is_empty() {
-            self.place(survey, queue, rest);
+            self.place_rest(survey, queue, rest);
             return None;
         }
         *spent += due.len();
@@ -253,8 +316,15 @@ impl Timekeeper {
         if is_held {
             commit = commit.preserving(copy.first_shard, &queue[..keys::group_len(&queue)]);
         }
-        let commit = due.into_iter().fold(commit, |commit, timer| end(commit, copy, timer));
+        let is_indexed = survey.indexed.contains(&copy.number);
+        let commit = due.into_iter().fold(commit, |commit, it| end(commit, (copy, is_indexed), it));
         Some(Ok(Expiry { commit, queue, rest }))
+    }
+
+    /// As [`place`](Self::place), after its turn.
+    fn place_rest(&mut self, survey: &Survey, queue: Bytes, rest: Option<Queue>) {
+        let rest = rest.filter(|it| it.is_behind || self.must_remember(survey, &queue, it.due));
+        self.place(survey, queue, rest);
     }
 
     /// Says how a `queue` stands that is in neither line.
@@ -276,9 +346,11 @@ impl Timekeeper {
         self.behind.push_back(queue);
     }
 
-    fn publish(&self) {
-        let through = self.unsearched.iter().map(|it| it.0.version - 1).chain(self.surveyed).min();
-        let due = self.waiting.first().map(|it| it.0).into_iter().chain(self.expiring).min();
+    fn publish(&self, survey: &Survey) {
+        let unsearched = self.searches.values().filter(|it| it.reach == 0);
+        let through = unsearched.map(|it| it.deed.version - 1).chain(self.surveyed).min();
+        let due = self.waiting.first().map(|it| it.0).into_iter().chain(self.expiring);
+        let due = due.chain(self.unfound(survey)).min();
         let calm_until = if self.behind.is_empty() { due.unwrap_or(u64::MAX) } else { 0 };
         self.agenda.publish(through.unwrap_or(0), calm_until);
     }
@@ -336,23 +408,20 @@ fn bearable(
     Ok((due, rest))
 }
 
-/// The shard and the key that `timer` deletes.
-fn place_of(copy: Copy, timer: &Item) -> (ShardId, Bytes) {
-    let key = target(timer);
-    let stem = keys::split(&key).map_or(&[][..], |(_, stored)| stored.stem);
-    (copy.shard_of(keys::hash(stem)), key)
-}
-
-/// Adds what deletes `timer` and its key. An erasure, or another leader, may have ended it first.
-fn end(commit: Commit, copy: Copy, timer: Item) -> Commit {
+/// Adds what deletes `timer` and its key. A delete, or another leader, may have ended it first.
+///
+/// In an indexed copy the key's mark is that timer's, so the store need read nothing in the key's shard.
+fn end(commit: Commit, (copy, is_indexed): (Copy, bool), timer: Item) -> Commit {
     let (shard, key) = place_of(copy, &timer);
+    let mark = index::mark(&key).filter(|_| is_indexed);
     let commit = commit.when(copy.first_shard, timer.key.clone(), Expect::Present);
-    commit.delete(shard, key).delete(copy.first_shard, timer.key)
+    let commit =
+        mark.into_iter().fold(commit.delete(shard, key), |it, mark| it.delete(shard, mark));
+    commit.delete(copy.first_shard, timer.key)
 }
 
 fn deadline_of(timer: &Item) -> Result<u64> {
-    let why = || Error::Invalid("a timer cannot be read by this release: use a newer one".into());
-    timers::split(&timer.key).map(|it| it.1).ok_or_else(why)
+    timers::split(&timer.key).map(|it| it.1).ok_or_else(unreadable)
 }
 
 /// What the timers share that one commit has set for one time.

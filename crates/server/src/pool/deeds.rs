@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use rangemap::RangeMap;
@@ -40,6 +41,7 @@ pub(crate) struct Deeds {
     view: RwLock<Option<Arc<View>>>,
     pub(super) meter: Arc<Meter>,
     pub(super) agenda: Arc<Agenda>,
+    pub(super) waiting: super::timers::Waiting,
     pub upgrade: Upgrade,
 }
 
@@ -60,6 +62,7 @@ pub(crate) struct Placer<'a>(Option<(Arc<View>, Store)>, &'a dyn Replica, Option
 pub(crate) struct Aimer<'a> {
     deeds: &'a Deeds,
     store: &'a Store,
+    staleness: Option<Duration>,
     view: Option<Arc<View>>,
     pub handles: Vec<Store>,
     /// The deeds of those that are not one group's alone, each with its handle's number.
@@ -101,11 +104,12 @@ impl Deeds {
         Placer(self.last(store).map(|view| (view, store.clone())), replica, upgrade)
     }
 
-    /// Call it after [`refresh`](Self::refresh), and just before the reads.
-    pub fn aimer<'a>(&'a self, store: &'a Store) -> Aimer<'a> {
+    /// Call it after [`refresh`](Self::refresh), and just before the reads. Only stale ones have a `staleness`.
+    pub fn aimer<'a>(&'a self, store: &'a Store, staleness: Option<Duration>) -> Aimer<'a> {
         Aimer {
             deeds: self,
             store,
+            staleness,
             view: self.last(store),
             handles: Vec::new(),
             unbarred: Vec::new(),
@@ -116,11 +120,11 @@ impl Deeds {
     pub(super) fn handle<'a>(
         &self,
         view: &'a View,
-        store: &Store,
+        (store, staleness): (&Store, Option<Duration>),
         group: &Group,
     ) -> Result<(Position, &'a Seat, Store), Status> {
         let (position, (seat, deed)) = view.seat(group).map_err(status_of)?;
-        let barred = self.barred(view, store, (position, group), (seat, deed));
+        let barred = self.barred(view, (store, staleness), (position, group), (seat, deed));
         Ok((position, seat, store.clone().under_deed(barred.unwrap_or_else(|| deed.clone()))))
     }
 
@@ -128,7 +132,7 @@ impl Deeds {
     fn barred(
         &self,
         view: &View,
-        store: &Store,
+        store: (&Store, Option<Duration>),
         (position, group): (Position, &Group),
         (seat, deed): (&Seat, &Deed),
     ) -> Option<Arc<Deed>> {
@@ -184,7 +188,7 @@ impl Aimer<'_> {
         group: Option<Group>,
         reads: &mut [Read],
     ) -> Result<Option<usize>, Status> {
-        let Self { deeds, store, view, handles, unbarred } = self;
+        let Self { deeds, store, staleness, view, handles, unbarred } = self;
         let Some(group) = group else {
             return if reads.is_empty() { Ok(None) } else { check_plain(store).map(|()| None) };
         };
@@ -193,7 +197,9 @@ impl Aimer<'_> {
         TRANSLATOR
             .with_borrow_mut(|it| it.reads((&group, position), seat.copy, reads))
             .map_err(Status::invalid_argument)?;
-        let deed = match deeds.barred(view, store, (position, &group), (seat, deed)) {
+        // A read of nothing only finds the way.
+        let barred = || deeds.barred(view, (store, *staleness), (position, &group), (seat, deed));
+        let deed = match (!reads.is_empty()).then(barred).flatten() {
             Some(barred) => barred,
             None => match unbarred.iter().find(|(known, _)| Arc::ptr_eq(known, deed)) {
                 Some(&(_, at)) => return Ok(Some(at)),

@@ -143,6 +143,12 @@ impl Service {
         let store = self.for_reads(&header).await?;
         let (mut first, mut rest) = (sight_of_plain(&store), None);
         if store.info().is_pooled() {
+            // One that is not here gets no key.
+            if let Scope::Group(group) = &scope
+                && self.copy_of(store.clone(), group).is_ok()
+            {
+                self.await_group(&store, group).await?;
+            }
             let snapshot = self.snapshot(&header).await?;
             let site = Site { partition: 0, origin: snapshot.info().into() };
             let read = snapshot.clone();

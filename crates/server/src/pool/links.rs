@@ -180,6 +180,10 @@ impl Fleet for Links {
         self.0.replica.cluster_map().placements.iter().map(|it| it.backed_up_seq).max().unwrap_or(0)
     }
 
+    fn level(&self) -> shardroot_store::Level {
+        self.0.replica.cluster_map().level()
+    }
+
     fn awaits_copy(&self, partition: u32) -> bool {
         self.0.standing().partition == partition && self.0.replica.awaits_copy()
     }

@@ -152,6 +152,11 @@ impl Service {
     ) -> Result<(pb::GroupChunk, Dumping), Status> {
         let (header, group) = (header.unwrap_or_default(), Group::from(group.unwrap_or_default()));
         let store = self.for_reads(&header).await?;
+        // A hold keeps such keys' values anyway, and its export must work even while it stalls their timers.
+        let seat = self.deeds.last(&store).and_then(|it| Some(it.seat(&group).ok()?.1.0.clone()));
+        if seat.is_some_and(|it| !it.held.contains(&group.name)) {
+            self.await_group(&store, &group).await?;
+        }
         let (copy, store) = self.copy_of(store, &group)?;
         let awaits_letters = self.awaits_letters(&group.name);
         // No later dump has the letters that it sent to itself, so they must arrive before the snapshot.
@@ -198,15 +203,26 @@ impl Service {
         Ok((first, Dumping { snapshot, ages, scans, timers, group: group.into() }))
     }
 
-    /// As [`copy_of`](Self::copy_of), once the group has none of the timers that are late now.
-    pub(crate) async fn copy_to_read(
+    /// As [`copy_of`](Self::copy_of), but that handle has the bar of reads that begin now with this `header`.
+    pub(crate) fn copy_to_read(
         &self,
-        store: Store,
+        (store, header): (&Store, &pb::Header),
         group: &Group,
     ) -> Result<(Copy, Store), Status> {
-        let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
-        let (_, seat, handle) = self.deeds.handle(&view, &store, group)?;
-        Ok((seat.copy, self.await_timers(handle).await?))
+        let view = self.deeds.last(store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
+        let (_, seat, handle) =
+            self.deeds.handle(&view, (store, self.staleness_for(header)), group)?;
+        Ok((seat.copy, handle))
+    }
+
+    /// Waits until `group` has none of the timers that are late now, so that a snapshot has none of
+    /// their keys. Damage is left to what reads that.
+    pub(super) async fn await_group(&self, store: &Store, group: &Group) -> Result<(), Status> {
+        let (_, handle) = self.copy_to_read((store, &pb::Header::default()), group)?;
+        match self.await_timers(handle, None).await {
+            Err(late) if late.message() == shardroot_store::Bar::MESSAGE => Err(late),
+            _ => Ok(()),
+        }
     }
 
     /// The copy that serves `group`, and a handle whose reads require that it still does.

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use shardroot_groups::fleet::Carry;
-use shardroot_groups::timers::{Expiry, Timekeeper};
+use shardroot_groups::timers::{Expiry, Indexer, Timekeeper};
 use shardroot_groups::{Fault, Host, keys};
-use shardroot_store::{Bar, Commit, Store};
+use shardroot_store::{Bar, Commit, Read, Store};
 use shardroot_wire::pb;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 
@@ -19,12 +20,18 @@ use crate::service::{Service, blocking};
 const TICK: Duration = Duration::from_millis(20);
 /// How often it asks the store for new timers, none of which is due within a second.
 const LONGEST_REST: Duration = Duration::from_millis(250);
-/// How long a read waits for late timers, and how often it looks.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(10)];
+/// How long a read waits for late timers, and the least and the most time between its looks.
+const PATIENCE: Duration = Duration::from_secs(1);
+const POLLS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(160)];
+const UNINDEXED: &str = "the index of timers cannot be kept up yet";
 const STALLED: &str = "timers cannot delete their keys yet";
 
 /// Runs for as long as the node does.
 pub(super) async fn keep_time(service: &Arc<Service>) {
+    tokio::join!(carry_out(service), keep_index(service));
+}
+
+async fn carry_out(service: &Arc<Service>) {
     let mut keeper = None;
     loop {
         let began = Instant::now();
@@ -70,25 +77,84 @@ async fn slice(
     })
 }
 
+async fn keep_index(service: &Arc<Service>) {
+    let mut indexer = None;
+    loop {
+        let store = service.serving(&pb::Header::default()).ok().filter(|it| it.clock().is_some());
+        let is_busy = match store.filter(|_| service.standing().role == pb::Role::Leader) {
+            Some(store) => index_some(service, store, &mut indexer).await.unwrap_or(false),
+            None => false,
+        };
+        sleep(if is_busy { TICK / 4 } else { LONGEST_REST }).await;
+    }
+}
+
+/// Says whether there is more to do.
+async fn index_some(
+    service: &Arc<Service>,
+    store: Store,
+    slot: &mut Option<Indexer>,
+) -> Result<bool, Status> {
+    let view = service.deeds.refresh(&store, service.standing().partition).await?;
+    service.await_vouching().await?;
+    let (mut indexer, reader) = (slot.take().unwrap_or_default(), store.clone());
+    let (found, indexer) =
+        blocking(move || Ok((indexer.tend(&reader, &view.survey), indexer))).await?;
+    let indexer = slot.insert(indexer);
+    if let Some(Commit { conditions, ops, .. }) =
+        note(UNINDEXED, found.map_err(Fault::from)).flatten()
+    {
+        let saved = Host::commit(&store, (conditions, ops, Carry::Nothing)).await;
+        indexer.settle(note(UNINDEXED, saved).is_some());
+    }
+    Ok(indexer.is_busy())
+}
+
+/// Room for the reads that wait for late timers. Any more are turned away at once, since each keeps room
+/// in its stream that other groups' reads need.
+pub(super) struct Waiting(Semaphore);
+
+impl Default for Waiting {
+    fn default() -> Self {
+        Self(Semaphore::new(512))
+    }
+}
+
 impl Service {
-    /// Waits until the timers that bar the reads of `store` are gone, and gives a handle with no bar.
-    pub(crate) async fn await_timers(&self, store: Store) -> Result<Store, Status> {
+    /// Waits until the timers that bar `reads` through `store` are gone, and gives a handle to make them
+    /// with. With no `reads` it waits for all of their group's, and that handle has no bar.
+    pub(crate) async fn await_timers(
+        &self,
+        store: Store,
+        reads: Option<&Arc<[Read]>>,
+    ) -> Result<Store, Status> {
         let Some((deed, mut bar)) = store.deed().and_then(|it| Some((it, it.bar()?.clone())))
         else {
             return Ok(store);
         };
+        let reads = reads.filter(|_| bar.by_key.is_some());
         let (free, began) = (store.clone().under_deed(deed.with_bar(None).into()), Instant::now());
+        let (mut place, mut rest) = (None, POLLS[0]);
         loop {
-            let is_last = began.elapsed() >= PATIENCE[0];
-            let (reader, late) = (free.clone(), bar.late.clone());
-            if (is_last || !bar.is_likely)
-                && blocking(move || reader.scan(late)).await?.entries.is_empty()
-            {
-                return Ok(free);
-            } else if is_last {
+            let is_last = began.elapsed() >= PATIENCE;
+            if let Some(reads) = reads.cloned() {
+                let reader = store.clone();
+                if !self.read_lightly(move || reader.is_barred(&reads)).await? {
+                    return Ok(store);
+                }
+            } else if is_last || !bar.is_likely {
+                let (reader, late) = (free.clone(), bar.late.clone());
+                if blocking(move || reader.scan(late)).await?.entries.is_empty() {
+                    return Ok(free);
+                }
+            }
+            self.deeds.agenda.urge(&bar);
+            place = place.or_else(|| self.deeds.waiting.0.try_acquire().ok());
+            if is_last || place.is_none() {
                 return Err(Status::unavailable(Bar::MESSAGE));
             }
-            sleep(PATIENCE[1]).await;
+            sleep(rest).await;
+            rest = POLLS[1].min(2 * rest);
             let view = self.deeds.last(&store).expect("a store with deeds is pooled");
             let seat = keys::split(&bar.late.start).and_then(|it| view.seat_at(it.1.position));
             let renewed = match seat.filter(|it| Some(it.0.tenure) == store.tenure()) {

@@ -144,10 +144,12 @@ impl Queries {
     }
 
     fn decode(&mut self) -> Result<Decoded, Status> {
-        let Cleared { service, store, .. } = &*self.cleared;
+        let Cleared { service, store, batches, .. } = &*self.cleared;
         let count = self.left.min(TOGETHER);
         let (mut reads, mut tags) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let mut aimer = service.deeds.aimer(store);
+        // If any has passed a barrier, all may be read as it is.
+        let staleness = batches.iter().map(|it| it.staleness).min().flatten();
+        let mut aimer = service.deeds.aimer(store, staleness);
         while reads.len().max(tags.len()) < TOGETHER
             && let Some(group) = self.groups.as_mut_slice().first_mut()
         {

@@ -39,6 +39,8 @@ pub(super) struct Batch {
     /// When its first query came, and when it asked for its barrier.
     pub since: Instant,
     pub asked: Instant,
+    /// See [`Service::staleness_for`].
+    pub staleness: Option<Duration>,
     /// That barrier, if it is one that was coming anyway.
     joined: Option<Barrier>,
     _room: OwnedSemaphorePermit,
@@ -89,6 +91,7 @@ impl Service {
                     None => self.for_stale_reads(&header).await?,
                     joined => self.after_barrier(&header, joined).await?,
                 };
+                batch.staleness = self.staleness_for(&header);
                 is_near.fetch_or(began.elapsed() < TICK, Relaxed);
                 Ok((store, batch))
             };
@@ -133,7 +136,10 @@ impl Service {
         let may_join = may_wait && header.max_stale_micros.is_none();
         let joined = may_join.then(|| self.replica.coming_barrier()).flatten();
         inlet.has_joined = joined.is_some();
-        Ok(Some((header, Batch { groups, since, asked: Instant::now(), joined, _room })))
+        Ok(Some((
+            header,
+            Batch { groups, since, asked: Instant::now(), staleness: None, joined, _room },
+        )))
     }
 
     fn progress(&self, last: Option<Progress>, at: Instant) -> Progress {

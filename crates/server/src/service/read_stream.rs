@@ -243,13 +243,14 @@ impl Query {
             let _place = outlet.backlog.take_small(memory, COLD_OVERHEAD + bytes).await;
             tokio::spawn(async move {
                 // A read that waits for its group's timers must not take another's turn.
-                let store = match service.await_timers(alone.store.clone()).await {
-                    Err(late) if !is_damage(&late) => {
-                        let reply = lone_reply(&alone.store, alone.tag, Err(late), 0);
-                        return outlet.send_small(alone.store.memory(), reply).await;
-                    }
-                    free => free.unwrap_or_else(|_| alone.store.clone()),
-                };
+                let store =
+                    match service.await_timers(alone.store.clone(), Some(&alone.reads)).await {
+                        Err(late) if !is_damage(&late) => {
+                            let reply = lone_reply(&alone.store, alone.tag, Err(late), 0);
+                            return outlet.send_small(alone.store.memory(), reply).await;
+                        }
+                        free => free.unwrap_or_else(|_| alone.store.clone()),
+                    };
                 let _held = (_place, outlet.cold_turns.acquire().await);
                 service.answer_alone(Alone { store, ..alone }, later).await;
             });

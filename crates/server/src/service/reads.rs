@@ -72,7 +72,7 @@ impl Service {
         let group = header.group.take().map(Into::into);
         parse(asked, &mut reads)?;
         let store = self.for_stale_reads(&header).await?;
-        let mut aimer = self.deeds.aimer(&store);
+        let mut aimer = self.deeds.aimer(&store, self.staleness_for(&header));
         let store =
             aimer.aim(group, &mut reads)?.map(|at| aimer.handles.swap_remove(at)).unwrap_or(store);
         self.metrics.reads.inc();
@@ -117,8 +117,10 @@ impl Service {
         reads: Arc<[Read]>,
         header: &pb::Header,
     ) -> Result<Reads, Status> {
-        let read =
-            async { self.read_disk(self.await_timers(store.clone()).await?, reads.clone()).await };
+        let read = async {
+            self.read_disk(self.await_timers(store.clone(), Some(&reads)).await?, reads.clone())
+                .await
+        };
         match read.await {
             Err(damage) if is_damage(&damage) && self.may_relay(header) => {
                 // Another copy takes no stored keys.
@@ -134,6 +136,21 @@ impl Service {
             }
             read => read,
         }
+    }
+
+    /// Runs a `read` that holds little on one of the threads for those.
+    pub(crate) async fn read_lightly<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
+    ) -> Result<T, Status> {
+        self.cold_threads.run(&self.cold_threads.light, read).await
+    }
+
+    /// How far behind this copy may be, if a read with this `header` need pass no barrier.
+    pub(crate) fn staleness_for(&self, header: &pb::Header) -> Option<Duration> {
+        let most = Duration::from_micros(header.max_stale_micros?);
+        // With more, it has passed one.
+        self.replica.staleness().filter(|_| !most.is_zero()).map(|it| it.min(most))
     }
 
     /// An answer that turns out to be large is dropped before it is built, and read again by one of

@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use shardroot_groups::{Position, Translator, keys};
-use shardroot_store::{Bytes, DEEDS_SHARD, Group, Read, Scan};
+use shardroot_store::{ByKey, Bytes, DEEDS_SHARD, Group, Read, Scan};
 use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{Malformed, pb, repeated, status_of};
 use tonic::{Result, Status};
 
 use super::history::CHUNK_BYTES;
+use super::relay::is_damage;
 use super::{Pages, Pieces, Service, SharedSnapshot, blocking};
 use crate::net::frame;
+
+/// A stale scan waits for its group if it could not tell of so many microseconds' deadlines, since it
+/// cannot wait once it has begun.
+const UNSURE: u64 = 200_000;
 
 #[derive(Clone)]
 struct Scanning {
@@ -19,6 +24,8 @@ struct Scanning {
     rest: Scan,
     /// How much of each of those comes before the caller's key.
     prefix_len: usize,
+    /// Set if its group has late timers that it has not waited for.
+    by_key: Option<ByKey>,
 }
 
 impl Pages for Scanning {
@@ -28,7 +35,13 @@ impl Pages for Scanning {
         let rest = self.rest;
         let (limit, max_bytes) =
             (rest.limit.min(CHUNK_BYTES / 32), rest.max_bytes.min(CHUNK_BYTES));
-        let mut page = self.snapshot.scan(Scan { limit, max_bytes, ..rest.clone() })?;
+        let piece = Scan { limit, max_bytes, ..rest.clone() };
+        let mut page = self.snapshot.scan(piece.clone())?;
+        if let Some(by_key) = self.by_key {
+            by_key.sift_at((&piece, &mut page), |read| {
+                Ok(self.snapshot.read(&[read])?.answers.remove(0))
+            })?;
+        }
         // Limits count the keys as the caller has them, so that both ends agree on the last page.
         let stored_cursor = page.cursor.clone();
         let keys = page.entries.iter_mut().map(|it| &mut it.key).chain(&mut page.cursor);
@@ -63,10 +76,20 @@ impl Service {
         scan: Scan,
     ) -> Result<(pb::ScanResponse, Scanning)> {
         let (mut store, mut reads) = (self.for_stale_reads(header).await?, [Read::Scan(scan)]);
+        let mut by_key = None;
         match &group {
             Some(group) => {
-                let copy;
-                (copy, store) = self.copy_to_read(store, group).await?;
+                let (copy, barred) = self.copy_to_read((&store, header), group)?;
+                let judged = barred.deed().and_then(|it| it.bar()?.by_key);
+                let waited = match judged {
+                    Some(it) if it.sure + UNSURE >= it.until => Err(None),
+                    _ => self.await_timers(barred.clone(), None).await.map_err(Some),
+                };
+                (store, by_key) = match waited {
+                    Ok(free) => (free, None),
+                    Err(Some(late)) if judged.is_none() || !is_damage(&late) => return Err(late),
+                    Err(_) => (barred, judged),
+                };
                 let placed = Translator::default().reads(
                     (group, Position::of(&group.name)),
                     copy,
@@ -87,6 +110,6 @@ impl Service {
             prefix_len = keys::prefix_len(&rest.start);
         }
         let first = pb::ScanResponse { head: Some(snapshot.head().into()), page: None };
-        Ok((first, Scanning { snapshot, rest, prefix_len }))
+        Ok((first, Scanning { snapshot, rest, prefix_len, by_key }))
     }
 }

@@ -132,22 +132,27 @@ pub(crate) fn finish_install(files: &Files) -> Result<()> {
 /// Ends a restore: makes the closed store in `env` an unreplicated one, in a new epoch, with no
 /// history. Cursors and clients of the store that it was copied from are then refused.
 pub fn start_epoch(env: &Env) -> Result<()> {
+    start_epoch_at(env, 0)
+}
+
+/// The same, for a store whose partition's clock is known to have reached that `time` since.
+pub fn start_epoch_at(env: &Env, time: u64) -> Result<()> {
     // Random, so that two restores of one backup differ. Any JSON parser keeps 53 bits, and one
     // is left for forced recoveries, which raise it.
-    start_in(env, || (env.random)() >> 12)
+    start_in(env, time, || (env.random)() >> 12)
 }
 
 /// As [`start_epoch`], for a store that is to fill blank replicas of the epoch `lost`. They take
 /// only a later one.
 pub fn start_epoch_after(env: &Env, lost: u64) -> Result<()> {
-    start_in(env, || epoch_after(env, lost))
+    start_in(env, 0, || epoch_after(env, lost))
 }
 
 pub(super) fn epoch_after(env: &Env, epoch: u64) -> u64 {
     epoch.saturating_add(1 + ((env.random)() >> 32))
 }
 
-fn start_in(env: &Env, epoch: impl FnOnce() -> u64) -> Result<()> {
+fn start_in(env: &Env, time: u64, epoch: impl FnOnce() -> u64) -> Result<()> {
     let destination = Destination::lock(env)?;
     let mut layout = Layout::open(&destination.files)?;
     layout.read_to_end()?;
@@ -162,6 +167,9 @@ fn start_in(env: &Env, epoch: impl FnOnce() -> u64) -> Result<()> {
     overview.info.epoch = epoch();
     (overview.replicated, overview.note, overview.position.term) = (false, None, 0);
     overview.terms.clear();
+    if overview.elapsed > 0 {
+        overview.elapsed += time.saturating_sub(overview.clock(&overview.ages));
+    }
     // This is a new store, and its first root is the one that it was made at.
     overview.last_returned = None;
     destination.install(catalog, next_table, true)

@@ -20,7 +20,7 @@ mod stock;
 pub(crate) use crate::install_marks::{check_not_dismantled, is_installing};
 pub use describe::{Blob, BlobKind, Image};
 pub(crate) use install::finish_install;
-pub use install::{start_epoch, start_epoch_after};
+pub use install::{start_epoch, start_epoch_after, start_epoch_at};
 pub use lineage::Course;
 pub use request::{Piece, Request};
 pub use salvage::Salvage;

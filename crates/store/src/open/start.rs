@@ -9,6 +9,7 @@ use super::Opening;
 use super::early_logs::EarlyLogs;
 use super::repair::Repaired;
 use super::resume::Tail;
+use crate::anchor::Anchor;
 use crate::catalog::Lines;
 use crate::checkpoint::Checkpointer;
 use crate::clock::Clock;
@@ -53,6 +54,9 @@ impl Opening {
         let Layout { manifest, checkpointed, catalog, .. } = layout;
         let (info, levels) = (tail.saved.overview.info, tail.saved.overview.levels());
         let time = tail.durable.overview.clock(&catalog.overview.ages);
+        let line = tail.durable.overview.lines.of(last.head.seq);
+        let anchored = || Anchor::time((&env, &files), Name::Manifest(manifest.generation), line);
+        let time = (time > 0).then(anchored).flatten().map_or(time, |it| it.max(time));
         let ledger = Ledger::new(catalog, last.head.seq, recovery.replayed_bytes, started);
         let governor = Governor::new(options.memory, env.scheduler.cores(), started);
         let descriptors = descriptors.for_shards(info.shards);
@@ -94,11 +98,8 @@ impl Opening {
             writer: Mutex::new(writer),
             marks: Mutex::new(marks),
             governor,
-            clock: Clock::new(
-                env.clock.clone(),
-                time,
-                (last.head.seq, tail.durable.overview.lines.of(last.head.seq)),
-            ),
+            clock: Clock::new(env.clock.clone(), time, (last.head.seq, line)),
+            anchor: Anchor::default(),
             new_timers: Default::default(),
             events: events.map_or_else(OnceLock::new, OnceLock::from),
             counters: Counters::default(),

@@ -62,6 +62,10 @@ impl<'a> Blanks<'a> {
         self.each().any(|it| matches!(it.kind, NOW | DEADLINE))
     }
 
+    pub fn are_in_key(self) -> bool {
+        self.each().any(|it| it.in_key)
+    }
+
     /// The key in the deeds' shard that filling them reads, if any.
     pub fn key_read(self) -> Option<&'a [u8]> {
         self.each().find(|it| it.kind == DEADLINE).map(|it| it.skew)
@@ -114,7 +118,7 @@ pub(super) fn ahead_of(numbers: &BTreeMap<u32, Number>) -> Ahead {
     }
 }
 
-fn skew_at(key: &[u8], earlier: &mut impl Earlier) -> Result<Skew, Stop> {
+pub(super) fn skew_at(key: &[u8], earlier: &mut impl Earlier) -> Result<Skew, Stop> {
     let found = earlier.get(DEEDS_SHARD, key, Need::Value)?;
     found.map_or(Some(Skew::default()), |it| Skew::parse(it.value)).ok_or_else(|| {
         let why = "the record of this range's clock cannot be read";

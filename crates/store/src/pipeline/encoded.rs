@@ -195,6 +195,32 @@ impl Encoded {
         out
     }
 
+    /// Its operations in their commit's order. It has been resolved.
+    pub fn in_order(&self) -> Vec<(ShardId, LoggedOp<'_>)> {
+        let mut entries = BTreeMap::from_iter(self.entries().map(|it| (it.shard, it.ops())));
+        let next = |shard| match entries.get_mut(&shard).and_then(Iterator::next) {
+            Some(Asked::Logged(op)) => (shard, op),
+            _ => unreachable!("it was resolved"),
+        };
+        let order = take_op_order(&mut self.op_order()).expect("it was encoded here");
+        order.into_iter().map(next).collect()
+    }
+
+    /// The same commit, with other operations.
+    pub fn rewritten(&self, mut ops: Vec<(ShardId, LoggedOp<'_>)>) -> Self {
+        let mut bytes = Vec::with_capacity(self.bytes.len() + OP_ROOM * ops.len());
+        put_op_order(&mut bytes, ops.iter().map(|it| it.0));
+        let (entries_at, &Self { is_timed, ahead, .. }) = (bytes.len() as u32, self);
+        let mut out = Self { bytes, entries_at, is_timed, ahead, ..Self::default() };
+        ops.sort_by_key(|it| it.0);
+        for run in ops.chunk_by(|a, b| a.0 == b.0) {
+            let start = out.begin_entry();
+            run.iter().for_each(|it| out.push(Asked::Logged(it.1)));
+            out.end_entry(run[0].0, start);
+        }
+        out
+    }
+
     /// The `numbers` of some appends, by their places in the commit. Each came with its shard, and its
     /// place among that shard's operations.
     pub fn by_place(&self, numbers: &BTreeMap<(ShardId, usize), Number>) -> BTreeMap<u32, Number> {

@@ -31,6 +31,7 @@ mod encoded;
 mod finish;
 mod joined;
 mod line_ends;
+mod lives;
 mod notices;
 mod order;
 mod outcome;

@@ -35,7 +35,7 @@ impl Store {
         let (tree, head) = (self.core.trees.get(shard as usize)?.get()?, self.head());
         let holds = self.deed.as_ref().is_none_or(|deed| {
             let held = deed.check(&self.core, || self.deeds_changed(), head.seq, Reach::Cache);
-            matches!(held, Ok(Lookup::Found(())))
+            matches!(held, Ok(Lookup::Found(()))) && deed.by_key().is_none()
         });
         holds.then_some((tree, head))
     }

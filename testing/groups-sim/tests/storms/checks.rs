@@ -6,6 +6,7 @@ use std::time::Duration;
 use shardroot_groups::records::{self, Site, Stage, State, Survey};
 use shardroot_groups::{Host, Listing, Positions, Seat};
 use shardroot_store::observer::Origin;
+use shardroot_store::timers::index;
 use shardroot_store::{Bytes, DEEDS_SHARD, Scan, Seq};
 
 use crate::partition::{FILLER, Partition};
@@ -116,7 +117,13 @@ impl Storm {
             assert!(found == *tenant.truth(), "the owner lacks a saved commit");
             keys += found.len();
         }
-        let count = |Partition { store, .. }: &Partition| -> usize {
+        let count = |partition @ Partition { store, .. }: &Partition| -> usize {
+            // The index of a copy's timers goes with that copy.
+            let copies = Vec::from_iter(partition.survey().parts.iter().map(|it| it.value.copy));
+            let is_index = |shard, key: &Bytes| {
+                let mut owners = copies.iter().filter(|it| it.all_shards().contains(&shard));
+                owners.any(|it| (index::flag(it.number)..index::end(it.number)).contains(key))
+            };
             (1..store.shards())
                 .map(|shard| {
                     store
@@ -124,7 +131,9 @@ impl Storm {
                         .unwrap()
                         .entries
                         .iter()
-                        .filter(|it| !it.key.starts_with(FILLER.as_bytes()))
+                        .filter(|it| {
+                            !it.key.starts_with(FILLER.as_bytes()) && !is_index(shard, &it.key)
+                        })
                         .count()
                 })
                 .sum()

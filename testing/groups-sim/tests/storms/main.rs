@@ -12,6 +12,7 @@ mod interrupted;
 mod keyed;
 mod legal;
 mod limits;
+mod lives;
 mod mail;
 mod network;
 mod notes;

@@ -60,6 +60,10 @@ impl Fleet for Network {
     /// So that copies of these small ranges differ in their shard counts.
     const SHARD_BYTES: u64 = 4000;
 
+    fn level(&self) -> shardroot_store::Level {
+        shardroot_store::Level::HIGHEST
+    }
+
     async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
         if self.is_unlucky() {
             self.push(self.delay(2 * TIMEOUT), Some((partition, call.clone(), Slot::default())));

@@ -133,7 +133,8 @@ impl Partition {
         self.open();
     }
 
-    fn open(&mut self) {
+    /// It starts again on a machine that has stayed up.
+    pub fn open(&mut self) {
         self.process.kill();
         (self.process, self.host) = (self.machine.process(), Host::default());
         self.store = Store::open_in(self.process.env(), self.options.clone()).unwrap();

@@ -13,7 +13,7 @@ use shardroot_groups::records::{Pace, Survey};
 use shardroot_groups::timers::{self, Agenda, Timekeeper, Timer};
 use shardroot_groups::{Position, Positions, Seat, Translator, keys};
 use shardroot_store::{
-    Blank, Bytes, Commit, CommitError, Deed, Error, Expect, Fill, Group, Op, Scan, Store,
+    Blank, Bytes, Commit, CommitError, Deed, Error, Expect, Fill, Group, Op, Read, Scan, Store,
 };
 
 use crate::races::founded;
@@ -135,15 +135,16 @@ impl Timers {
         all.iter().map(|it| it.left.as_micros() as u64).collect()
     }
 
-    /// A read goes through only if nothing is late, and waits only if something is due.
+    /// A read of all its keys goes through only if nothing is late, and waits only if something is due.
     fn read(&self, storm: &mut Storm, owner: &Owner) {
         let Owner { index, store, survey, seat } = owner;
         let first = self.deadlines(owner).first().copied().unwrap_or(u64::MAX);
         let now = survey.skew(seat.copy).to_copy(store.clock().unwrap_or(0));
         let group = (self.position(), &self.group.name[..]);
-        let bar = self.keepers[*index].0.bar(store, (survey, seat), group);
+        let bar = self.keepers[*index].0.bar((store, None), (survey, seat), group);
         let deed = Deed::new(seat.deed.clone(), seat.tenure).with_bar(bar);
-        match store.clone().under_deed(deed.into()).read(&[]) {
+        let all = Vec::from_iter(seat.copy.scans(&self.group).into_iter().map(Read::Scan));
+        match store.clone().under_deed(deed.into()).read(&all) {
             Ok(_) => assert!(now.saturating_sub(first) < PROMISED, "a read shows an expired key"),
             Err(Error::Unavailable(_)) if first < now => storm.count("a read waited"),
             Err(error) => panic!("{error}"),
@@ -316,7 +317,11 @@ fn a_flood_in_one_group_holds_up_neither_the_timers_nor_the_reads_of_another() {
     other.keepers.swap_with_slice(&mut flood.keepers);
     let bar = |it: &Timers| {
         let place = (&owner.survey, &owner.seat);
-        other.keepers[owner.index].0.bar(&owner.store, place, (it.position(), &it.group.name))
+        other.keepers[owner.index].0.bar(
+            (&owner.store, None),
+            place,
+            (it.position(), &it.group.name),
+        )
     };
     assert!(other.deadlines(&owner).is_empty() && bar(&other).is_none());
     assert!(flood.deadlines(&owner).len() > 4000 && bar(&flood).unwrap().is_likely);

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shardroot_types::once;
+use shardroot_types::timers::index;
 
 use crate::event::Event;
 use crate::format::entry::LoggedOp;
@@ -236,7 +237,7 @@ impl Gate {
 /// value, under `!v`, a timer on a lane's key, under `!x`, and a mover's put.
 fn puts_only_records(commit: &Encoded) -> bool {
     commit.ops().all(|(shard, op)| match op {
-        _ if shard == DEEDS_SHARD => true,
+        _ if shard == DEEDS_SHARD || op.key_written().is_some_and(index::is_apart) => true,
         Asked::Logged(LoggedOp::Put { key, value, version }) => {
             let kind = key.split(|it| *it == b'!').nth(1).and_then(<[u8]>::first);
             version.is_none()

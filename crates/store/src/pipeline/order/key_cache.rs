@@ -178,8 +178,7 @@ impl KeyCache {
             entry.content = Content::Known(known);
             return;
         }
-        // Only the commit that ends a timer reads it.
-        if timers::split(key).is_some() {
+        if is_read_once(key) {
             return;
         }
         let is_full = self.bytes + weight(key) > self.memory.limit(Use::Keys);
@@ -236,7 +235,7 @@ impl KeyCache {
         let Some(entry) = self.find(shard, key) else { return };
         entry.content = Content::Known(Known::of(stored));
         // It came in for a cold read. A flood of them would push out the keys that are in use.
-        if stored.is_none() && timers::split(key).is_some() {
+        if stored.is_none() && is_read_once(key) {
             let name = entry.name.clone();
             self.remove(&name);
         }
@@ -278,6 +277,11 @@ impl KeyCache {
         self.names.remove(name);
         self.bytes -= weight(key);
     }
+}
+
+/// Only the commit that ends a timer reads it, and nearly every mark that is looked for is absent.
+fn is_read_once(key: &[u8]) -> bool {
+    timers::split(key).is_some() || timers::index::is_mark(key)
 }
 
 /// A table itself goes by a hash's lowest bits and its highest.

@@ -19,11 +19,12 @@ use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
 use crate::pipeline::batching::BATCH;
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::finish::Verdict;
+use crate::pipeline::lives::{self, Marks, Timing};
 use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
 use crate::pipeline::{Pipeline, outcome, preserve};
 use crate::tree::{Reach, prefetch_reads};
-use crate::{Cause, CommitError, DEEDS_SHARD, Identity, Result, ShardId, ledger};
+use crate::{Cause, CommitError, DEEDS_SHARD, Identity, Level, Result, ShardId, ledger};
 
 const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
 const TOO_MANY_NAMES: &str = "this attempt did not run, since the store has no memory for another \
@@ -361,10 +362,45 @@ impl<'a> Round<'a> {
         reply: &Reply,
         reach: Reach,
     ) -> Result<Verdict, Stop> {
-        let refuse =
-            |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
-        let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
+        let timing = self.timing();
+        let marks = request.marks(timing, &mut self.reads(reach))?;
+        // It need not wait for late timers, since their deletes can go just before it.
+        for (nth, (setting, keys)) in marks.overdue.iter().enumerate() {
+            if nth > 0 && self.sequencer.draft.size() >= preserve::BATCH_BYTES {
+                return Err(Stop::Skips);
+            }
+            let mut expire = |alone| {
+                let mut expiry = request.expiry((setting, keys), alone, &mut self.reads(reach))?;
+                self.enter((&mut expiry, &marks), reply, reach)
+            };
+            // The others may be damaged, or too large to preserve.
+            match expire(false) {
+                Err(Stop::Failed(_)) => expire(true)?,
+                expired => expired?,
+            };
+        }
+        self.enter((request, &marks), reply, reach)
+    }
+
+    fn timing(&self) -> Timing {
+        let (shared, draft) = (&self.pipeline.shared, &self.sequencer.draft);
+        let now = (draft.is_timed || shared.clock.runs()).then_some(draft.moment.time);
+        Timing { now, may_index: shared.levels.load().level >= Level::SIX }
+    }
+
+    fn reads(&mut self, reach: Reach) -> CommitReads<'_> {
+        CommitReads::new(self.pipeline, self.sequencer, reach)
+    }
+
+    /// The same, for one none of whose keys is past its deadline.
+    fn enter(
+        &mut self,
+        (request, marks): (&mut Request, &Marks),
+        reply: &Reply,
+        reach: Reach,
+    ) -> Result<Verdict, Stop> {
+        let (timing, pipeline, sequencer) = (self.timing(), self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq_for(&request.ops).ok_or(Stop::Skips)?;
         if request.is_held && sequencer.draft.size() >= preserve::BATCH_BYTES {
             return Err(Stop::Skips);
@@ -380,7 +416,7 @@ impl<'a> Round<'a> {
             sequencer.show(pipeline, RULES_SHARD);
             sequencer.load_room.renew(&pipeline.shared, reach)?;
         }
-        let encoded = request.resolve(
+        let mut encoded = request.resolve(
             (seq, sequencer.draft.moment.time),
             pipeline.shared.info.is_pooled(),
             &mut CommitReads::new(pipeline, sequencer, reach),
@@ -394,6 +430,15 @@ impl<'a> Round<'a> {
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
+        let earlier = &mut CommitReads::new(pipeline, sequencer, reach);
+        let is_amended = match lives::amend((request, marks, &encoded), (seq, timing), earlier) {
+            Ok(amended) => amended.map(|it| request.take_back(std::mem::replace(&mut encoded, it))),
+            Err(stop) => {
+                request.take_back(encoded);
+                return Err(stop);
+            }
+        }
+        .is_some();
         if encoded.has_puts && pipeline.shared.governor.refuses() {
             pipeline.shared.emit(Event::Full);
             let message = "checkpoints keep failing, and a restart could not replay more; \
@@ -436,7 +481,9 @@ impl<'a> Round<'a> {
         }
         let is_expiry = reply.expiry.is_some();
         if let Err(stop) = sequencer.gate.admit(&pipeline.shared, limits, &encoded, is_expiry) {
-            request.take_back(encoded);
+            if !is_amended {
+                request.take_back(encoded);
+            }
             return Err(stop);
         }
         if encoded.has_loads {
@@ -473,6 +520,10 @@ impl Verdict {
     fn is_rejection(&self) -> bool {
         matches!(self, Self::Failed(CommitError::Conflict(_) | CommitError::Invalid(_)))
     }
+}
+
+fn refuse(cause: Cause, message: &str) -> Result<Verdict, Stop> {
+    Err(Stop::Failed(CommitError::Refused(cause, message.into())))
 }
 
 /// Whether `commit` changes a pool's records, and only deletes ranges in `shard`. Other partitions

@@ -1,0 +1,436 @@
+//! Ties each [timer](timers) to one life of its key, which runs from a put until any delete.
+//!
+//! These hold in an [indexed](index) copy, after every commit that rests on a deed:
+//!
+//! 1. A key has at most one timer, and its mark names that. Each timer has its hint.
+//! 2. A key that is there has no timer from an earlier life.
+//! 3. No commit has read or written a key after its deadline, since that was deleted first.
+//!
+//! A commit pays nothing until the partition's clock runs, and then one cached key for each shard
+//! that has never had a timer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardroot_types::stored::{self, Pieces};
+use shardroot_types::timers::index::{self, Due, Hint};
+use shardroot_types::timers::{self, Skew};
+use shardroot_types::{Ahead, Bytes};
+
+use super::blanks::skew_at;
+use super::encoded::{Asked, Encoded};
+use super::own_writes::OwnWrites;
+use super::resolve::{Earlier, Need, Request, Stop};
+use crate::commit::split_number;
+use crate::format::entry::{LoggedOp, take_varint};
+use crate::table::Moment;
+use crate::{Cause, CommitError, Condition, DEEDS_SHARD, Expect, Op, Scan, Seq, ShardId};
+
+/// What a commit's timers depend on.
+#[derive(Clone, Copy)]
+pub(super) struct Timing {
+    /// The partition's clock, if that has started.
+    pub now: Option<u64>,
+    /// Whether the cluster's level lets any copy have marks and hints.
+    pub may_index: bool,
+}
+
+/// The marks that a commit's keys have.
+#[derive(Default)]
+pub(super) struct Marks {
+    are_any: bool,
+    /// The keys that are past their deadlines, by what their timers share.
+    pub overdue: BTreeMap<Vec<u8>, BTreeMap<Due, Vec<u8>>>,
+}
+
+/// Where a copy lies.
+#[derive(Clone, Copy)]
+struct Layout {
+    number: u32,
+    first_shard: ShardId,
+    shards: u32,
+}
+
+/// One key's timers, while a commit's operations are taken in turn.
+#[derive(Default)]
+struct Life {
+    /// The one that its mark had, and whether that has ended.
+    stored: Option<Due>,
+    has_ended: bool,
+    /// The earliest that the commit has set, and whether the key has been there since.
+    new: Option<(Due, bool)>,
+    /// All that it has set.
+    set: Vec<Due>,
+}
+
+/// Remembers whether the last shard that it was asked about has a flag.
+#[derive(Default)]
+struct Flags(Option<(ShardId, bool)>);
+
+impl Request {
+    /// The keys whose deadlines it must not pass unnoticed, and those that it only deletes.
+    fn keys_timed(&self) -> impl Iterator<Item = (ShardId, &[u8], bool)> {
+        let by_ops = self.ops.ops().filter_map(|(shard, op)| match op {
+            Asked::Logged(LoggedOp::Delete { key }) => Some((shard, key, self.skip_unchanged)),
+            Asked::Logged(LoggedOp::Put { key, .. }) | Asked::Add { key, .. } => {
+                Some((shard, key, true))
+            }
+            Asked::PutWith { key, blanks, .. } if !blanks.are_in_key() => Some((shard, key, true)),
+            _ => None,
+        });
+        let read = self.conditions.iter().map(|it| (it.shard, &it.key[..], true));
+        read.chain(by_ops).filter(|it| it.0 != DEEDS_SHARD)
+    }
+
+    /// Whether timers concern it. An expiry that deletes its keys' marks has seen to those itself.
+    fn has_lives(&self) -> bool {
+        let has_marks = || self.ops.ops().filter_map(|it| it.1.key_written()).any(index::is_mark);
+        self.deed().is_some() && !(self.conditions.len() > 1 && has_marks())
+    }
+
+    fn deed(&self) -> Option<&Condition> {
+        self.conditions.iter().rfind(|it| matches!(it.expect, Expect::Tenure(_)))
+    }
+
+    /// Each flag that [`marks`](Self::marks) reads, with a mark that it then may.
+    pub fn marks_read(&self) -> impl Iterator<Item = (ShardId, Bytes, Vec<u8>)> {
+        let keys = self.has_lives().then(|| self.keys_timed()).into_iter().flatten();
+        keys.filter_map(|(shard, key, _)| {
+            Some((shard, index::flag(Pieces::of(key)?.copy), index::mark(key)?))
+        })
+    }
+
+    /// Looks for the marks of its keys.
+    pub fn marks(&self, timing: Timing, earlier: &mut impl Earlier) -> Result<Marks, Stop> {
+        let (mut marks, mut flags, mut on_copy) = (Marks::default(), Flags::default(), None);
+        let Some(now) = timing.now.filter(|_| self.has_lives()) else { return Ok(marks) };
+        for (shard, key, is_used) in self.keys_timed() {
+            let Some(due) = flags.due_of(shard, key, earlier)? else { continue };
+            marks.are_any = true;
+            let now = match (on_copy, Pieces::of(key)) {
+                (None, Some(it)) => {
+                    *on_copy.insert(skew_at(&Skew::key(it.copy), earlier)?.to_copy(now))
+                }
+                (known, _) => known.expect("a key with a mark is a group's"),
+            };
+            if is_used && due.deadline <= now {
+                marks.overdue.entry(due.setting(key)).or_default().insert(due, key.to_vec());
+            }
+        }
+        Ok(marks)
+    }
+
+    /// The commit that ends the timers of some overdue `keys`. Unless those are to go `alone`, it takes the
+    /// others of their `setting` too, if they are few enough to go together.
+    pub fn expiry(
+        &self,
+        (setting, keys): (&[u8], &BTreeMap<Due, Vec<u8>>),
+        alone: bool,
+        earlier: &mut impl Earlier,
+    ) -> Result<Self, Stop> {
+        let layout = self.layout(earlier)?;
+        let mut ended = Vec::from_iter(keys.iter().map(|(due, key)| (due.timer(key), key.clone())));
+        if !alone {
+            let all = Scan::prefix(layout.first_shard, setting.to_vec()).reverse();
+            let page = earlier.scan(&all.limit(timers::TOGETHER))?;
+            let others = page.entries.iter().filter(|_| page.cursor.is_none());
+            ended.extend(others.map(|it| (it.key.to_vec(), index::target(&it.key, &it.value))));
+        }
+        let ops = BTreeSet::from_iter(ended).into_iter().flat_map(|(timer, key)| {
+            let places = [(layout.shard_of(&key), key), (layout.first_shard, timer)];
+            places.map(|(shard, key)| Op::Delete { shard, key: key.into() })
+        });
+        let is_the_nodes =
+            |it: &&Condition| matches!(it.expect, Expect::Tenure(_) | Expect::Preserving);
+        Ok(Self {
+            conditions: self.conditions.iter().filter(is_the_nodes).cloned().collect(),
+            ops: Encoded::new(&Vec::from_iter(ops)),
+            skip_unchanged: false,
+            is_held: self.is_held,
+            handover: None,
+        })
+    }
+
+    /// The deed's record begins with its form's number, and then its copy.
+    fn layout(&self, earlier: &mut impl Earlier) -> Result<Layout, Stop> {
+        let Condition { shard, key, .. } = self.deed().expect("only a group has timers");
+        let record = earlier.get(*shard, key, Need::Value)?.and_then(|it| it.value.get(1..));
+        let mut record = record.unwrap_or_default();
+        match [(); 3].map(|()| take_varint(&mut record).and_then(|it| u32::try_from(it).ok())) {
+            [Some(number), Some(first_shard), Some(shards @ 1..)] => {
+                Ok(Layout { number, first_shard, shards })
+            }
+            _ => Err(unreadable("this range's deed")),
+        }
+    }
+}
+
+impl Layout {
+    fn shard_of(self, key: &[u8]) -> ShardId {
+        let hash = Pieces::of(key).map_or(0, |it| stored::hash(it.stem));
+        self.first_shard + (hash % u64::from(self.shards)) as u32
+    }
+}
+
+impl Flags {
+    fn is_up(
+        &mut self,
+        shard: ShardId,
+        key: &[u8],
+        earlier: &mut impl Earlier,
+    ) -> Result<bool, Stop> {
+        if let Some((_, is_up)) = self.0.filter(|it| it.0 == shard) {
+            return Ok(is_up);
+        }
+        let Some(Pieces { copy, .. }) = Pieces::of(key) else { return Ok(false) };
+        let is_up = earlier.get(shard, &index::flag(copy), Need::Version)?.is_some();
+        Ok(self.0.insert((shard, is_up)).1)
+    }
+
+    /// What the mark of `key` says, if it has one.
+    fn due_of(
+        &mut self,
+        shard: ShardId,
+        key: &[u8],
+        earlier: &mut impl Earlier,
+    ) -> Result<Option<Due>, Stop> {
+        let mark = self.is_up(shard, key, earlier)?.then(|| index::mark(key)).flatten();
+        let Some(mark) = mark else { return Ok(None) };
+        let found = earlier.get(shard, &mark, Need::Value)?;
+        found
+            .map(|it| Due::decode(it.value).ok_or_else(|| unreadable("a key's deadline")))
+            .transpose()
+    }
+}
+
+impl Life {
+    /// Takes in whether the key is there.
+    fn see(&mut self, is_there: bool) {
+        self.has_ended |= !is_there;
+        self.new = self.new.filter(|it| is_there || !it.1).map(|it| (it.0, is_there));
+    }
+
+    fn is_at_stake(&self) -> bool {
+        (self.stored.is_some() && !self.has_ended) || self.new.is_some()
+    }
+
+    /// The timer that it is left with.
+    fn last(&self) -> Option<Due> {
+        let new = self.new.filter(|it| it.1).map(|it| it.0);
+        self.stored.filter(|_| !self.has_ended).into_iter().chain(new).min()
+    }
+}
+
+/// What `logged`, which `request` has come to as commit `seq`, must become, unless it can stay as it is.
+pub(super) fn amend(
+    (request, marks, logged): (&Request, &Marks, &Encoded),
+    (seq, timing): (Seq, Timing),
+    earlier: &mut impl Earlier,
+) -> Result<Option<Encoded>, Stop> {
+    let is_timer = |(_, op): (_, Asked<'_>)| op.key_written().and_then(timers::split).is_some();
+    let is_concerned = (timing.now.is_some() || logged.is_timed)
+        && request.deed().is_some()
+        && (marks.are_any || request.ops.has_blanks || logged.ops().any(is_timer));
+    if !is_concerned {
+        return Ok(None);
+    }
+    let (ops, layout) = (logged.in_order(), request.layout(earlier)?);
+    let indexes = timing.may_index
+        || earlier.get(DEEDS_SHARD, &index::indexed(layout.number), Need::Version)?.is_some();
+    let (mut set, mut ended) = (BTreeSet::new(), BTreeSet::new());
+    for (_, op) in &ops {
+        match *op {
+            LoggedOp::Put { key, .. } if indexes && Due::of(key).is_some() => {
+                set.insert(key.to_vec())
+            }
+            LoggedOp::Delete { key } if Due::of(key).is_some() => ended.insert(key.to_vec()),
+            _ => false,
+        };
+    }
+    let is_expiry = !ended.is_empty();
+    let lives = match request.has_lives() {
+        true => follow(&ops, (request, logged.ahead), (layout, seq, indexes), earlier)?,
+        false => BTreeMap::new(),
+    };
+
+    let (first, mut flags) = (layout.first_shard, Flags::default());
+    let (mut void, mut added, mut raised) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+    let delete = |shard, key: Vec<u8>| Op::Delete { shard, key: key.into() };
+    for ((shard, key), life) in &lives {
+        let (last, count) = (life.last(), added.len());
+        for due in life.set.iter().copied().chain(life.stored).filter(|it| Some(*it) != last) {
+            let timer = due.timer(key);
+            void.extend(set.take(&timer));
+            // One that this commit has set was never there.
+            if due.seq != seq && ended.insert(timer.clone()) {
+                added.push(delete(first, timer));
+            }
+        }
+        let mark = index::mark(key).expect("it is in a lane");
+        // Feeds take a commit for an expiry if its last delete is a timer's.
+        if added.len() > count || (last.is_none() && life.stored.is_some()) {
+            added.push(delete(*shard, mark.clone()));
+        }
+        if let Some(due) = last.filter(|_| added.len() > count || last != life.stored) {
+            added.push(Op::Put { shard: *shard, key: mark.into(), value: due.encode().into() });
+            if !flags.is_up(*shard, key, earlier)? && raised.insert(*shard) {
+                added.push(Op::Put {
+                    shard: *shard,
+                    key: index::flag(layout.number),
+                    value: Bytes::new(),
+                });
+            }
+        }
+    }
+    if indexes {
+        added.extend(hints((&set, &ended), first, earlier)?);
+    }
+    if added.is_empty() && void.len() == ops.len() {
+        // Its caller must get a receipt that a retry can find.
+        added.extend(void.first().cloned().map(|timer| delete(first, timer)));
+    } else if added.is_empty() && void.is_empty() {
+        return Ok(None);
+    }
+    let is_void =
+        |op: &LoggedOp<'_>| matches!(op, LoggedOp::Put { key, .. } if void.contains(*key));
+    let kept = ops.into_iter().filter(|it| !is_void(&it.1));
+    let added = added.iter().map(|op| match op {
+        Op::Put { shard, key, value } => (*shard, LoggedOp::put(key, value)),
+        Op::Delete { shard, key } => (*shard, LoggedOp::Delete { key }),
+        _ => unreachable!("no other is added"),
+    });
+    let all: Vec<_> =
+        if is_expiry { added.chain(kept).collect() } else { kept.chain(added).collect() };
+    Ok(Some(logged.rewritten(all)))
+}
+
+/// The lives of the keys that have a mark or get a timer, after all of `ops`.
+fn follow(
+    ops: &[(ShardId, LoggedOp<'_>)],
+    (request, ahead): (&Request, Ahead),
+    (layout, seq, indexes): (Layout, Seq, bool),
+    earlier: &mut impl Earlier,
+) -> Result<BTreeMap<(ShardId, Vec<u8>), Life>, Stop> {
+    let named = |&(shard, op): &(ShardId, LoggedOp<'_>)| match op {
+        LoggedOp::Put { key, value, .. }
+            if indexes && value.starts_with(b"/") && Due::of(key).is_some() =>
+        {
+            let target = index::target(key, value);
+            Some(((layout.shard_of(&target), target), Due::of(key)))
+        }
+        LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => Some(((shard, key.to_vec()), None)),
+        _ => None,
+    };
+    let names = Vec::from_iter(ops.iter().map(named));
+    // An append that gets the `seq` shows that no key has had that number.
+    let appends = BTreeSet::from_iter(request.appends().filter(|_| ahead == Ahead::None));
+    let is_new = |shard, key| {
+        split_number(key).is_some_and(|it| it.1 == seq.into() && appends.contains(&(shard, it.0)))
+    };
+    let mut wanted = BTreeMap::<_, bool>::new();
+    names
+        .iter()
+        .flatten()
+        .for_each(|(name, due)| *wanted.entry(name).or_default() |= due.is_some());
+    let (mut lives, mut flags) = (BTreeMap::new(), Flags::default());
+    for (name @ (shard, key), gets_timer) in wanted.into_iter().filter(|it| it.0.0 != DEEDS_SHARD) {
+        let stored = if is_new(*shard, key) { None } else { flags.due_of(*shard, key, earlier)? };
+        if gets_timer || stored.is_some() {
+            lives.insert(name.clone(), Life { stored, ..Life::default() });
+        }
+    }
+    if lives.is_empty() {
+        return Ok(lives);
+    }
+    let mut shards = BTreeMap::<ShardId, Done>::new();
+    for (&(shard, op), name) in ops.iter().zip(&names) {
+        let Some((name, due)) = name else {
+            shards.entry(shard).or_default().push(op);
+            continue;
+        };
+        let Some(life) = lives.get_mut(name) else { continue };
+        let done = shards.entry(name.0).or_default();
+        if life.is_at_stake() {
+            life.see(done.has(name, seq, earlier)?);
+        }
+        match (op, *due) {
+            (_, Some(due)) => {
+                life.new = life.new.into_iter().chain([(due, false)]).min();
+                life.see(done.has(name, seq, earlier)?);
+                life.set.push(due);
+            }
+            (LoggedOp::Put { key, .. }, _) => {
+                done.push(LoggedOp::put(key, &[]));
+                life.new = life.new.map(|it| (it.0, true));
+            }
+            _ => {
+                done.push(op);
+                (life.has_ended, life.new) = (true, None);
+            }
+        }
+    }
+    for (name, life) in lives.iter_mut().filter(|it| it.1.is_at_stake()) {
+        life.see(shards.entry(name.0).or_default().has(name, seq, earlier)?);
+    }
+    Ok(lives)
+}
+
+/// A commit's operations so far on one shard, without their values.
+#[derive(Default)]
+struct Done {
+    ops: Vec<u8>,
+    own: OwnWrites,
+}
+
+impl Done {
+    fn push(&mut self, op: LoggedOp<'_>) {
+        op.encode(&mut self.ops);
+    }
+
+    /// Whether they leave that key there.
+    fn has(
+        &mut self,
+        (shard, key): &(ShardId, Vec<u8>),
+        seq: Seq,
+        earlier: &mut impl Earlier,
+    ) -> Result<bool, Stop> {
+        self.own.index(&self.ops, seq);
+        let written = match self.own.last_write(&self.ops, key, seq) {
+            Some((moment, value)) => value.map(|_| moment),
+            None => earlier.get(*shard, key, Need::Version)?.map(|it| Moment::of(it.version)),
+        };
+        Ok(written.is_some_and(|moment| moment >= self.own.below(key, seq)))
+    }
+}
+
+/// Puts the hints of the timers that are `set`, and deletes those that have no timer but `ended` ones.
+fn hints(
+    (set, ended): (&BTreeSet<Vec<u8>>, &BTreeSet<Vec<u8>>),
+    shard: ShardId,
+    earlier: &mut impl Earlier,
+) -> Result<Vec<Op>, Stop> {
+    let hint = |timer: &[u8]| Hint::of(timer).expect("it is a timer");
+    let needed = BTreeSet::from_iter(set.iter().map(|it| hint(it).key()));
+    let mut ops = Vec::new();
+    for timers in Vec::from_iter(ended).chunk_by(|left, right| hint(left) == hint(right)) {
+        let (hint, timer) = (hint(timers[0]), timers[0]);
+        // They end from the first on, so the last is found at once.
+        let all = Scan::prefix(shard, hint.first.setting(timer)).reverse().limit(timers.len());
+        let is_last = !hint.is_named
+            || match earlier.scan(&all) {
+                Ok(page) => {
+                    page.cursor.is_none()
+                        && page.entries.iter().all(|it| ended.contains(&it.key[..]))
+                }
+                // A hint too many does no harm, and damage here must not stop another shard's delete.
+                Err(Stop::Failed(_)) => false,
+                Err(stop) => return Err(stop),
+            };
+        ops.extend(is_last.then(|| Op::Delete { shard, key: hint.key() }));
+    }
+    ops.extend(needed.into_iter().map(|key| Op::Put { shard, key, value: Bytes::new() }));
+    Ok(ops)
+}
+
+fn unreadable(what: &str) -> Stop {
+    Stop::Failed(CommitError::Refused(Cause::Damaged, format!("{what} cannot be read")))
+}
