@@ -6,6 +6,7 @@ mod legal;
 mod letters;
 mod limits;
 mod refusals;
+mod rust;
 mod safety;
 mod upkeep;
 
