@@ -3,17 +3,19 @@
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
+use shardroot_types::ALL_LANES;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Bytes, Cause, Client, Commit, CommitError, Condition, Error, Expect, Group, Receipt, Result,
-    ShardId, Versioned,
+    Bytes, Cause, Client, Commit, CommitError, Condition, Error, Expect, Group, Op, Receipt,
+    Result, ShardId, Versioned,
 };
 
 /// A pause is drawn from up to the time spent so far, so it grows as contention lasts.
 const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
 const OWN_ID: &str = "a transaction's commit takes no identity, since its retry would lack the reads' \
                       conditions: give those with `when`, and send it with `attempt`";
+const OTHER_GROUP: &str = "a transaction's commit must be of the group that `transact` was given";
 
 /// One try of [`Client::transact`].
 pub struct Transaction {
@@ -35,6 +37,9 @@ impl Client {
     /// Saves the commit that `body` gives, if no key that it has read has changed since. Otherwise
     /// it runs `body` again, until [`Config::timeout`](crate::Config::timeout). An error of `body`
     /// counts only if its reads still hold, since it may have seen them at different roots.
+    ///
+    /// The commit's lanes are those of [`Transaction::lane`], or with [`Commit::in_group`] that group's,
+    /// which must have the same name.
     ///
     /// The commit may have no identity, since a retry under that would lack the reads' conditions. To
     /// settle an *unknown* one, read the keys, or write those conditions yourself with [`Commit::when`].
@@ -68,7 +73,7 @@ impl Client {
                 Err(failure) if run.guards.is_empty() => return Err(failure),
                 Err(failure) => (Commit::new(), Some(failure)),
             };
-            let mut commit = run.group.into_iter().fold(commit, Commit::in_group);
+            let mut commit = run.adopt(commit).map_err(CommitError::Invalid)?;
             let referee = Referee::new(self, &commit, run.guards.len(), began.elapsed());
             commit.conditions.splice(..0, run.guards);
             match self.commit(commit).await {
@@ -104,6 +109,33 @@ impl Transaction {
         let expect = found.as_ref().map_or(Expect::Absent, |it| Expect::Version(it.version));
         self.guards.push(Condition { shard, key, expect });
         Ok(found)
+    }
+
+    /// Gives `commit` a group in which both its own numbers and the guards' stand for what they did.
+    fn adopt(&mut self, mut commit: Commit) -> Result<Commit, String> {
+        let (read, mut own) = match (self.group.take(), commit.group.take()) {
+            (read, None) => return Ok(read.into_iter().fold(commit, Commit::in_group)),
+            (Some(read), Some(own)) if read.name == own.name => (read, *own),
+            _ => return Err(OTHER_GROUP.into()),
+        };
+        if read.lanes.starts_with(&own.lanes) {
+            return Ok(commit.in_group(read));
+        }
+        // A number that stands for no lane must not come to stand for a guard's.
+        let of_op =
+            |op: &Op| if let Op::Backdate { of_shard, .. } = op { *of_shard } else { op.shard() };
+        let mut used =
+            commit.ops.iter().map(of_op).chain(commit.conditions.iter().map(|it| it.shard));
+        if let Some(lane) = used.find(|&it| it != ALL_LANES && own.lane_name(it).is_none()) {
+            return Err(format!(
+                "lane {lane} is out of range: the group lists {}",
+                own.lanes.len()
+            ));
+        }
+        for guard in &mut self.guards {
+            guard.shard = own.number_of(read.lane_name(guard.shard).expect("it was read").clone());
+        }
+        Ok(commit.in_group(own))
     }
 }
 

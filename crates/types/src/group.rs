@@ -42,8 +42,19 @@ impl Group {
         Self { name: name.into(), ..Self::default() }
     }
 
-    /// The number that stands for the lane `name` in this group's request.
+    /// The number that stands for the lane `name` in this group's request. The group then lists it,
+    /// so its feeds and dumps have that lane.
     pub fn lane(&mut self, name: impl Into<Bytes>) -> ShardId {
+        let name = name.into();
+        if name.is_empty() && !self.lanes.contains(&name) {
+            self.lanes.push(Bytes::new());
+        }
+        self.number_of(name)
+    }
+
+    /// As [`lane`](Self::lane), for a commit or a read only: those need not list the lane with no name.
+    #[doc(hidden)]
+    pub fn number_of(&mut self, name: impl Into<Bytes>) -> ShardId {
         /// A lane may have two numbers, so a long list need not be searched.
         const SEARCHED: usize = 16;
         let name = name.into();

@@ -133,11 +133,9 @@ async fn save(
     let (appends, (done, ended)) = (commit.appends(), oneshot::channel());
     let done = |outcome, partition| drop(done.send((outcome, partition, held)));
     if let Some(key) = key {
-        // In this order: the client counts its age from here.
-        let saving = client.commit_keyed(commit, key);
-        if has_napped() {
+        let Some(saving) = client.commit_keyed_unless(commit, key, has_napped) else {
             return Err(Failure::new("unknown", NAPPED).into());
-        }
+        };
         tokio::spawn(async move {
             let (outcome, partition) = saving.await;
             done(outcome, partition);

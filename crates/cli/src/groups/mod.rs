@@ -49,7 +49,7 @@ impl GroupArgs {
     /// The group, and what stands where a request names a shard. Clap has seen to one of the two.
     pub fn or_shard(&self, shard: Option<ShardId>) -> (Option<Group>, ShardId) {
         let mut group = self.group();
-        let lane = group.as_mut().map(|group| group.lane(self.lane().unwrap_or_default()));
+        let lane = group.as_mut().map(|group| group.number_of(self.lane().unwrap_or_default()));
         (group, lane.or(shard).expect("a group or a shard is required"))
     }
 }

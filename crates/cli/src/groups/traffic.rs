@@ -65,7 +65,7 @@ impl Tenants {
     }
 
     fn relabel(&self, group: &mut Group, shard: &mut ShardId) {
-        *shard = group.lane(self.names[1][*shard as usize].clone());
+        *shard = group.number_of(self.names[1][*shard as usize].clone());
     }
 }
 

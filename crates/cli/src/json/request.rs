@@ -253,7 +253,7 @@ impl Places {
     ) -> Result<ShardId> {
         match (&mut self.group, shard, Spelled::new("lane", lane, lane_base64)?.1) {
             (Some(group), None, lane) => {
-                Ok(group.lane(lane.or(self.lane.clone()).unwrap_or_default()))
+                Ok(group.number_of(lane.or(self.lane.clone()).unwrap_or_default()))
             }
             (Some(_), Some(_), _) => {
                 Err("a group has no `shard`: give a `lane`, or neither".into())

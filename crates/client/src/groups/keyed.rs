@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use shardroot_groups::once::{Attempt, TRY_LASTS};
 use shardroot_wire::pb;
 use tokio::sync::oneshot;
@@ -10,11 +11,15 @@ use tonic::Code;
 use super::{GroupReader, rpc};
 use crate::commits::{Caller, Unsaved};
 use crate::route::Node;
-use crate::{Bytes, Cause, Client, Commit, CommitError, Error, Outcome, Result, Seq};
+use crate::{Bytes, Cause, Client, Commit, CommitError, Error, Outcome, Receipt, Result, Seq};
+
+type Try = oneshot::Receiver<(Result<Receipt, Unsaved>, Option<u32>)>;
 
 impl Client {
     /// Saves a group's `commit`, unless any client has saved it under this `key` in the last ten
     /// minutes. Then it gives that one's `seq` and appended keys. It also says which partition answered.
+    ///
+    /// It is queued by this call, as by [`commit`](Self::commit).
     ///
     /// A conflict stands for as long, and another commit under the key is invalid, as is `skip_unchanged`.
     /// Nothing is sent later than 30 seconds after this call. After *unknown*, call it again.
@@ -23,40 +28,60 @@ impl Client {
         commit: Commit,
         key: Bytes,
     ) -> impl Future<Output = (Outcome, Option<u32>)> + Send + use<> {
+        self.commit_keyed_unless(commit, key, || false).expect("nothing stops it")
+    }
+
+    /// The same, unless it `is_late`. That is asked after its 30 seconds begin, and before anything is sent.
+    #[doc(hidden)]
+    pub fn commit_keyed_unless(
+        &self,
+        commit: Commit,
+        key: Bytes,
+        is_late: impl FnOnce() -> bool,
+    ) -> Option<BoxFuture<'static, (Outcome, Option<u32>)>> {
         let (client, caller) = (self.clone(), Caller::leaving_after(TRY_LASTS));
-        async move {
-            let mut attempt = match Attempt::new(commit, key) {
-                Ok(attempt) => attempt,
+        if is_late() {
+            return None;
+        }
+        let first = Attempt::new(commit, key).map(|it| (self.send_try(it.next(), &caller), it));
+        Some(Box::pin(async move {
+            let (mut sent, mut attempt) = match first {
+                Ok(first) => first,
                 Err(error) => return (Err(error), None),
             };
             loop {
-                let (outcome, partition) = client.send_try(attempt.next(), &caller).await;
+                let (outcome, partition) = hear_try(sent, &caller).await;
                 if let Some(outcome) = attempt.hear(outcome) {
                     return (outcome, partition);
                 }
+                sent = client.send_try(attempt.next(), &caller);
             }
-        }
+        }))
     }
 
-    /// The outcome is *invalid* only if any other client would be told so too.
-    async fn send_try(&self, commit: Commit, caller: &Arc<Caller>) -> (Outcome, Option<u32>) {
+    fn send_try(&self, commit: Commit, caller: &Arc<Caller>) -> Try {
         let (done, ended) = oneshot::channel();
         self.send(commit, Some(caller.clone()), |outcome, at| drop(done.send((outcome, at))));
-        let Ok((outcome, partition)) = ended.await else { return (crate::client::lost(), None) };
-        let unknown = |why| Err(CommitError::Unknown(Cause::Unreachable, why));
-        let outcome = match outcome {
-            Err(Unsaved { stopped_by: Some(Error::Denied(why)), .. }) => unknown(why),
-            // With no partition, its names are wrong or the cluster has no groups.
-            Err(Unsaved { stopped_by: Some(Error::Invalid(why)), .. }) if partition.is_some() => {
-                unknown(why)
-            }
-            Err(Unsaved { error, stopped_by: Some(_), .. }) => Err(error),
-            // The answer is to what was sent in its place.
-            _ if caller.has_left() => unknown(format!("it found no leader within {TRY_LASTS:?}")),
-            outcome => outcome.map_err(|it| it.error),
-        };
-        (outcome, partition)
+        ended
     }
+}
+
+/// The outcome is *invalid* only if any other client would be told so too.
+async fn hear_try(ended: Try, caller: &Caller) -> (Outcome, Option<u32>) {
+    let Ok((outcome, partition)) = ended.await else { return (crate::client::lost(), None) };
+    let unknown = |why| Err(CommitError::Unknown(Cause::Unreachable, why));
+    let outcome = match outcome {
+        Err(Unsaved { stopped_by: Some(Error::Denied(why)), .. }) => unknown(why),
+        // With no partition, its names are wrong or the cluster has no groups.
+        Err(Unsaved { stopped_by: Some(Error::Invalid(why)), .. }) if partition.is_some() => {
+            unknown(why)
+        }
+        Err(Unsaved { error, stopped_by: Some(_), .. }) => Err(error),
+        // The answer is to what was sent in its place.
+        _ if caller.has_left() => unknown(format!("it found no leader within {TRY_LASTS:?}")),
+        outcome => outcome.map_err(|it| it.error),
+    };
+    (outcome, partition)
 }
 
 impl GroupReader {

@@ -22,7 +22,7 @@ impl Places {
     pub fn number(&mut self, place: Place) -> ShardId {
         match (place, &mut self.group) {
             (Place::Shard(shard), None) => shard,
-            (Place::Lane(name), Some(group)) => group.lane(name),
+            (Place::Lane(name), Some(group)) => group.number_of(name),
             _ => {
                 self.is_mixed = true;
                 0

@@ -71,7 +71,7 @@ impl Scope {
                 owners.len() - 1
             });
             let (_, group, ops) = &mut owners[at];
-            let number = lane.map_or(ALL_LANES, |lane| group.lane(lane));
+            let number = lane.map_or(ALL_LANES, |lane| group.number_of(lane));
             *keys::of_op_mut(&mut op).expect("it changes keys").0 = number;
             // Each of the copy's shards has such an operation.
             if number != ALL_LANES || !ops.contains(&op) {
