@@ -325,7 +325,7 @@ impl Attempt<'_> {
             number,
             info: image.info(),
             head: image.head(),
-            time: snapshot.env().clock.wall_micros(),
+            time: self.latest.now(),
             current_at: self.latest.current_at,
             line: line.unwrap_or(number),
             writer_line: image.line(),
@@ -374,14 +374,15 @@ impl Attempt<'_> {
 
     fn trailer(&self, scene: &Scene, named_for: u64) -> Result<Trailer> {
         let Scene { snapshot, owner, last, line, purge, .. } = scene;
+        let now = self.latest.now();
         let (start, earlier_until) = match last {
             Some(last) if line.is_some() => (last.start(false), 0),
-            Some(last) => {
-                (line::start(snapshot, owner, Some(last))?, Covered::known_for(self.place, last)?)
-            }
-            None => (line::start(snapshot, owner, None)?, 0),
+            Some(last) => (
+                line::start(snapshot, owner, Some(last), now)?,
+                Covered::known_for(self.place, last)?,
+            ),
+            None => (line::start(snapshot, owner, None, now)?, 0),
         };
-        let now = snapshot.env().clock.wall_micros();
         let bytes = scene.stock.of_unfinished_full(scene.last_full).map(|(_, len)| len).sum();
         let noted = last.as_ref().and_then(|last| last.trailer).map(|it| it.unfinished_full);
         let unfinished_full = noted.filter(|noted| noted.0 == bytes).unwrap_or((bytes, now));

@@ -1,6 +1,6 @@
 //! The roots that a backup copies, and how it comes by a later one.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use shardroot_store::Seq;
 use shardroot_store::observer::{Observer, Snapshot};
@@ -22,6 +22,24 @@ pub struct Latest {
     pub(crate) current_at: u64,
     /// It is of a replica that is known to be its partition's only voter.
     pub(crate) votes_alone: bool,
+    skew: Skew,
+}
+
+/// How many microseconds the leader's clock is ahead of this machine's. Commits are dated by that
+/// clock, so every date that is compared with theirs must be too.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Skew(pub i64);
+
+impl Skew {
+    /// What the leader's clock shows at this machine's `time`.
+    pub fn to_leaders(self, time: SystemTime) -> SystemTime {
+        UNIX_EPOCH + Duration::from_micros(micros(time).saturating_add_signed(self.0))
+    }
+
+    /// The reverse.
+    pub fn to_own(self, time: SystemTime) -> SystemTime {
+        Self(self.0.saturating_neg()).to_leaders(time)
+    }
 }
 
 /// Pins the store's latest root. `None` while it cannot be known to be the latest.
@@ -30,7 +48,18 @@ pub type Look<'a> = &'a dyn Fn() -> Result<Option<Latest>>;
 impl Latest {
     /// `snapshot` has every commit that was saved before `time`, as after a read barrier.
     pub fn saved_by(snapshot: Snapshot, time: SystemTime) -> Self {
-        Self { snapshot, current_at: micros(time), votes_alone: false }
+        Self { snapshot, current_at: micros(time), votes_alone: false, skew: Skew(0) }
+    }
+
+    /// Has its backup dated by the leader's clock, where it was by this machine's.
+    #[must_use]
+    pub fn skewed(self, skew: Skew) -> Self {
+        Self { current_at: self.current_at.saturating_add_signed(skew.0), skew, ..self }
+    }
+
+    /// The leader's clock, as far as that is known.
+    pub(crate) fn now(&self) -> u64 {
+        self.snapshot.env().clock.wall_micros().saturating_add_signed(self.skew.0)
     }
 
     /// Says whether its node is its partition's only voter.
@@ -45,7 +74,7 @@ impl Latest {
         let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
         let is_current = status.stale.is_none() && status.head == snapshot.head();
         let current_at = if is_current { now.saturating_sub(OBSERVER_LAG) } else { 0 };
-        Ok(Self { snapshot, current_at, votes_alone: false })
+        Ok(Self { snapshot, current_at, votes_alone: false, skew: Skew(0) })
     }
 
     /// A new root of the same store, unless another has taken its directory.

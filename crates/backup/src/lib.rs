@@ -101,7 +101,7 @@ pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
 pub use error::{Error, Result};
 pub use extract::{Extracted, extract};
 pub use fork::expect_no_fork;
-pub use latest::{Latest, Look};
+pub use latest::{Latest, Look, Skew};
 pub use lease::{Covered, Holder, Lease};
 pub use made::{Made, Scope};
 pub use moment::{InFlight, Moment};

@@ -164,7 +164,7 @@ pub fn admit(place: &Place, last: &Record, info: Info, owner: &Owner) -> Result<
 }
 
 /// How the line that a backup of `snapshot` begins came about, after the place's `last`.
-pub fn start(snapshot: &Snapshot, owner: &Owner, last: Option<&Record>) -> Result<Start> {
+pub fn start(snapshot: &Snapshot, owner: &Owner, last: Option<&Record>, now: u64) -> Result<Start> {
     let info = snapshot.info();
     let shares_history = |last: &Record| {
         let generation = last.owner.and_then(|earlier| owner.generation_against(&earlier));
@@ -176,7 +176,7 @@ pub fn start(snapshot: &Snapshot, owner: &Owner, last: Option<&Record>) -> Resul
         // A restore leaves no history, so all that there is came after it.
         _ => history::start(snapshot)?,
     };
-    Ok(Start { seq, time: snapshot.env().clock.wall_micros() })
+    Ok(Start { seq, time: now })
 }
 
 /// A partition that is recreated empty has a new store, and goes on in its place all the same.

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use shardroot_store::Seq;
 
 use crate::encoding::micros;
+use crate::error::if_whole;
 use crate::fork::Forks;
 use crate::pack::{Needs, Stock};
 use crate::record::{Numbers, Record};
@@ -135,8 +136,38 @@ impl Search<'_> {
         Ok(if is_in_doubt && in_flight == InFlight::Keep { made } else { seq })
     }
 
+    /// The records back to one whose commits were all made by the time, newest first. A record's own
+    /// date may be from another clock than theirs, so it only says where to start looking.
+    fn records(&self) -> Result<Vec<Record>> {
+        let mut records = from_before(self.place, &self.numbers, self.time)?;
+        while let Some(oldest) = records.last()
+            && let Some(&number) = self.numbers.kept.range(..oldest.number).next_back()
+            && oldest.contents(self.place, &self.stock)?.image.seq_at(self.time) < oldest.head.seq
+        {
+            records.push(Record { needs: Needs::default(), ..Record::read(self.place, number)? });
+        }
+        Ok(records)
+    }
+
+    /// Whether the `later` backups, newest first, show a commit after `record`'s that was saved by the time.
+    fn is_passed(&mut self, record: &Record, later: &[Record]) -> Result<bool> {
+        let Some(next) =
+            later.iter().rposition(|it| it.head != record.head || !it.continues(record))
+        else {
+            return Ok(false);
+        };
+        if !later[next].continues(record) {
+            return Ok(false);
+        }
+        let met_doubt = self.met_doubt;
+        // The damage of a later backup must not bar this one.
+        let seq = if_whole(self.seq_in(&later[next], &later[..next], InFlight::Drop))?;
+        self.met_doubt = met_doubt;
+        Ok(seq.is_some_and(|seq| seq > record.head.seq))
+    }
+
     fn run(&mut self, in_flight: InFlight) -> Result<Option<Target>> {
-        let records = from_before(self.place, &self.numbers, self.time)?;
+        let records = self.records()?;
         let target = self.by_the_clock(records.clone(), in_flight)?;
         let Some(Target { backup: Some(number), seq: Some(seq) }) = target else {
             return Ok(target);
@@ -221,7 +252,8 @@ impl Search<'_> {
             let later = records.iter().map(|later| later.time).chain([now]);
             let was_current =
                 later.min().is_some_and(|it| (time..=it).contains(&record.current_at));
-            if was_current {
+            // So did one that the dates of later commits belie.
+            if was_current && !self.is_passed(&record, &records)? {
                 return Ok(Some(Target::of(&record, seq, newest)));
             }
             before = Some(record);

@@ -129,7 +129,11 @@ impl Backups {
             audit: Audit::new(&self),
             damaged: Vec::new(),
             settings: self,
-            saved: Saved { service: service.clone(), runtime: Handle::current() },
+            saved: Saved {
+                service: service.clone(),
+                runtime: Handle::current(),
+                skew: Arc::default(),
+            },
             service,
             seen: (0, now),
             written: None,
@@ -351,6 +355,7 @@ impl Schedule {
         let newest = if standing.is_lone() { self.news.or(self.state.newest) } else { covered };
         self.state.newest = newest.filter(|_| covered.is_some() && self.fork.is_none());
         let since = covered.and_then(|covered| covered.until(snapshot.info()));
+        let since = since.map(|since| self.saved.skew().to_own(since));
         // A time that is yet to come is from a clock that was ahead, and would hold the age at 0.
         let since = since.filter(|&since| since < SystemTime::now() + self.lapse());
         self.state.since = since.unwrap_or(self.state.since);

@@ -37,6 +37,11 @@ pub trait Replica: Send + Sync + 'static {
         None
     }
 
+    /// How many microseconds its leader's wall clock is ahead of its own at least, if that soon says.
+    async fn leaders_clock_lead(&self) -> Option<i64> {
+        Some(0)
+    }
+
     /// If it leads, and a region stands by: whether its partition could go on without the active one.
     async fn can_take_over(&self) -> Option<bool> {
         None

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use shardroot_backup::{Error, Keep, Place, Scope, Target, Work, backup, prune, restore};
+use shardroot_backup::{
+    Error, Keep, Latest, Place, Scope, Skew, Target, Work, backup, backup_latest, prune, restore,
+};
 use shardroot_store::env::{Clock, Env};
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Identity, Options, Store};
@@ -270,4 +272,54 @@ fn no_pause_counts_on_a_machine_that_did_not_write_the_manifest() {
     std::thread::sleep(2 * pause);
     assert!(age(&store) >= before[0] + pause);
     assert_eq!(age(&moved), before[1]);
+}
+
+/// Backs up on a clock that is `ahead` of the commits' by so many microseconds, and `knows` that or not.
+fn back_up_as_follower(subject: &Subject, place: &Place, ahead: i64, knows: bool) {
+    subject.snapshot();
+    let days = ahead.div_euclid(DAY as i64);
+    let rest = Arc::new(AtomicU64::new(ahead.rem_euclid(DAY as i64) as u64));
+    let env = shifted(Env::os(subject.path("store")), days, &rest);
+    let now = SystemTime::UNIX_EPOCH + Duration::from_micros(env.clock.wall_micros());
+    let snapshot = Observer::open_in(env, Default::default()).unwrap().snapshot().unwrap();
+    let latest = Latest::saved_by(snapshot, now).skewed(Skew(if knows { -ahead } else { 0 }));
+    backup_latest(latest, &|| Ok(None), place, &[], Scope::default(), &Work::default()).unwrap();
+}
+
+/// Commits once, and gives a time that is over a second from that commit and from the next.
+fn time_after_a_commit(subject: &mut Subject) -> SystemTime {
+    subject.work(1);
+    std::thread::sleep(Duration::from_millis(1100));
+    let time = SystemTime::now();
+    std::thread::sleep(Duration::from_millis(1100));
+    time
+}
+
+#[test]
+fn the_dates_of_commits_count_for_more_than_those_of_their_backups() {
+    for ahead in [2_000_000, -(DAY as i64)] {
+        let mut subject = Subject::new(1, 2);
+        let place = subject.folder();
+        subject.work(1);
+        back_up_as_follower(&subject, &place, ahead, false);
+        let time = time_after_a_commit(&mut subject);
+        for _ in 0..3 {
+            subject.work(1);
+            back_up_as_follower(&subject, &place, ahead, false);
+        }
+        assert_eq!(Target::at(&place, time).unwrap().seq, Some(2), "{ahead}");
+    }
+}
+
+#[test]
+fn a_followers_last_backup_covers_the_times_before_it_by_the_leaders_clock() {
+    for ahead in [2_000_000, -(DAY as i64)] {
+        let mut subject = Subject::new(1, 2);
+        let place = subject.folder();
+        let before = time_after_a_commit(&mut subject);
+        back_up_as_follower(&subject, &place, ahead, true);
+        let after = time_after_a_commit(&mut subject);
+        assert_eq!(Target::at(&place, before).unwrap().seq, Some(1), "{ahead}");
+        assert_invalid(Target::at(&place, after), "make a new backup first");
+    }
 }

@@ -91,7 +91,7 @@ impl Plan {
         let failures = &saved.service.metrics.backups.failures;
 
         let (info, look) = (snapshot.info(), || saved.latest());
-        let latest = saved.as_latest(snapshot, began);
+        let (latest, until) = (saved.as_latest(snapshot, began), saved.skew().to_leaders(began));
         let result = match claim {
             Claim::Rival => backup_rival(latest, &look, place, &work),
             _ => backup_latest(latest, &look, place, &damaged, scope, &work),
@@ -109,7 +109,7 @@ impl Plan {
             let took = began.elapsed().unwrap_or_default();
             tracing::info!(made.number, made.head.seq, made.bytes_copied, ?took, "backed up");
         }
-        Ok(Done { covered: Covered::new(info, made.head, began), has_gap, avoided: damaged })
+        Ok(Done { covered: Covered::new(info, made.head, until), has_gap, avoided: damaged })
     }
 }
 

@@ -4,9 +4,10 @@
 //! crash, a failover or an expiry, a quiet store has saved more than that for as long as it is quiet.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::SystemTime;
 
-use shardroot_backup::{Latest, Result};
+use shardroot_backup::{Latest, Result, Skew};
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
 use shardroot_wire::pb;
 use tokio::runtime::Handle;
@@ -19,6 +20,8 @@ use crate::service::Service;
 pub(super) struct Saved {
     pub service: Arc<Service>,
     pub runtime: Handle,
+    /// The last [`Skew`] that a leader has shown.
+    pub skew: Arc<AtomicI64>,
 }
 
 /// This copy's root.
@@ -49,12 +52,26 @@ impl Saved {
 
     /// `snapshot` has every commit that was saved before `time`.
     pub fn as_latest(&self, snapshot: Snapshot, time: SystemTime) -> Latest {
-        Latest::saved_by(snapshot, time).voting_alone(self.service.standing().is_lone())
+        let is_lone = self.service.standing().is_lone();
+        Latest::saved_by(snapshot, time).skewed(self.skew()).voting_alone(is_lone)
+    }
+
+    pub fn skew(&self) -> Skew {
+        Skew(self.skew.load(Relaxed))
     }
 
     fn read_barrier(&self) -> Result<(), String> {
         let (replica, (sender, passed)) = (self.service.replica.clone(), oneshot::channel());
-        self.runtime.spawn(async move { sender.send(replica.read_barrier().await) });
+        let skew = self.skew.clone();
+        self.runtime.spawn(async move {
+            let passed = replica.read_barrier().await;
+            if passed.is_ok()
+                && let Some(lead) = replica.leaders_clock_lead().await
+            {
+                skew.store(lead, Relaxed);
+            }
+            sender.send(passed)
+        });
         passed.blocking_recv().unwrap_or_else(|_| Err("the node is stopping".into()))
     }
 }

@@ -85,6 +85,14 @@ pub async fn map_of(shared: &Shared, seat: &Seat, addr: &str) -> Option<ClusterM
     timeout(WITNESS_TIMEOUT, call(shared, addr, seat, 0, <_>::default())).await.ok()?.ok()?
 }
 
+/// How many microseconds the clock of the node at `addr` is ahead at least, if it soon says.
+pub async fn clock_lead(shared: &Shared, addr: &str) -> Option<i64> {
+    let digest = *shared.map.digest.borrow();
+    let asked = ask(shared, addr, shared.seat.get()?, digest, <_>::default());
+    let theirs = timeout(WITNESS_TIMEOUT, asked).await.ok()?.ok()?.time_micros?;
+    theirs.checked_signed_diff(shared.env.clock.wall_micros())
+}
+
 /// Runs `calls`, a few at a time, until `enough` of them have succeeded, or all have ended.
 async fn successes<F>(calls: impl Iterator<Item = F>, enough: usize) -> usize
 where
@@ -288,6 +296,16 @@ async fn call(
     digest: u64,
     news: ClusterMap,
 ) -> Result<Option<ClusterMap>, Status> {
+    Ok(ask(shared, addr, seat, digest, news).await?.map)
+}
+
+async fn ask(
+    shared: &Shared,
+    addr: &str,
+    seat: &Seat,
+    digest: u64,
+    news: ClusterMap,
+) -> Result<pb::GossipResponse, Status> {
     let (level, placements, regions) = (news.level().number(), news.placements, news.regions);
     let cluster = seat.cluster.clone();
     let request = pb::GossipRequest {
@@ -300,7 +318,7 @@ async fn call(
         highest: Level::HIGHEST.number(),
     };
     let call = |channel| async { PeerClient::new(channel).gossip(request).await };
-    Ok(shared.peers.call(addr, CALL_TIMEOUT, call).await?.map)
+    shared.peers.call(addr, CALL_TIMEOUT, call).await
 }
 
 /// The other side of [`exchange`].
@@ -317,7 +335,8 @@ pub async fn answer(
         shared.absorb_map(ClusterMap { cluster, placements, level, regions }).await?;
     }
     let differs = *shared.map.digest.borrow() != digest;
-    Ok(pb::GossipResponse { map: differs.then(|| ClusterMap::clone(&shared.map.load())) })
+    let map = differs.then(|| ClusterMap::clone(&shared.map.load()));
+    Ok(pb::GossipResponse { map, time_micros: Some(shared.env.clock.wall_micros()) })
 }
 
 impl Shared {
@@ -431,7 +450,7 @@ mod tests {
             let hosts = Vec::from_iter(is_written.then(|| pb::Host { id, addr, ..<_>::default() }));
             let placement = Placement { version: 1 + hosts.len() as u64, hosts, ..<_>::default() };
             let map = Some(ClusterMap { cluster, placements: vec![placement], ..<_>::default() });
-            Ok(Response::new(pb::GossipResponse { map }))
+            Ok(Response::new(pb::GossipResponse { map, time_micros: None }))
         }
     }
 

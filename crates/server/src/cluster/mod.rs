@@ -295,6 +295,14 @@ impl Replica for Member {
         self.0.staleness().filter(|_| self.0.dispute().is_none())
     }
 
+    async fn leaders_clock_lead(&self) -> Option<i64> {
+        let Standing { leader, addr, .. } = self.standing();
+        match leader.filter(|leader| *leader != addr) {
+            Some(leader) => gossip::clock_lead(&self.0, &leader).await,
+            None => (self.standing().role == pb::Role::Leader).then_some(0),
+        }
+    }
+
     async fn can_take_over(&self) -> Option<bool> {
         let (map, partition) = (self.cluster_map(), self.0.seat.get()?.partition);
         map.with_standby().filter(|_| self.0.view.borrow().leads.is_some())?;
