@@ -117,6 +117,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 |---|---|
 | [images](backups/images.md) | One way to copy a store, for restores and for replicas |
 | [backup-ages](backups/backup-ages.md) | How old a backup is, by no wall clock |
+| [leaders-clock](backups/leaders-clock.md) | Whose clock dates a backup |
 | [backup-keys](backups/backup-keys.md) | Encrypting backups |
 | [backups](backups/backups.md) | Packs, history, and pruning without locks |
 | [deadlines](backups/deadlines.md) | Backups, rebuilds, the scrub and retention at 2 TB |
