@@ -7,8 +7,8 @@ Found by: the tester of the stated limits
 
 **Cause.** Listings had no bar. `lanes`, dumps and snapshots waited only by accident, because their clients first made a read of nothing.
 
-**Fix.** The key that a listing's seek finds must pass its group's bar. A group's dump and snapshot wait for its late timers themselves, and a read of nothing has no bar, which is the cause of bug 1794.
+**Fix.** The key that a listing's seek finds must pass its group's bar. A group's dump and snapshot wait for its late timers themselves, and the pool's snapshot leaves their keys out. A read of nothing has no bar, which mends bug 1794.
 
 **Test.** `a_late_timer_holds_up_only_its_key_and_a_stale_read_leaves_that_out` has the bar, and wrong/listing-names-a-group-after-its-last-deadline the listings.
 
-**Cost.** A group with late timers can hold up its page of `groups`. A snapshot of the whole pool, and a held group's dump, still show a root as it is.
+**Cost.** A group with late timers can hold up its page of `groups`. A held group's dump still shows a root as it is, since its export must work while a full disk stalls its timers.

@@ -177,6 +177,17 @@ def test_every_dump_has_the_timers_and_a_load_sets_them(pool, client, group, nam
     assert keys(client.group("overdue")) == []
 
 
+def test_dumps_with_no_ages_have_the_timers_as_they_were_at_their_root(pool, group, name):
+    """Bug 1837."""
+
+    def left():
+        group.commit(Commit().delete("c", "k").put("c", "k", "", expire_after=LONG))
+        return timers(pool, name, "--no-ages")
+
+    # Another group's expiry may make a later root.
+    eventually(lambda: left() == [("k", LONG)])
+
+
 def test_a_load_that_is_cut_short_leaves_no_key_untimed_and_its_rerun_doubles_none(
     pool, group, name
 ):

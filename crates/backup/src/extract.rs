@@ -25,6 +25,8 @@ pub struct Extracted {
     pub snapshot: Snapshot,
     /// What the partition's clock has reached at least, by any backup, if a timer had started it.
     pub clock: Option<u64>,
+    /// What it said at that root.
+    pub clock_at_root: Option<u64>,
     /// Those of its commits at least. The ones after the last whole backup count as new.
     pub ages: Ages,
 }
@@ -47,7 +49,7 @@ pub fn extract(
         Some(base) => base.contents(place, &stock)?,
         None => Contents { image: Image::empty(covering.info), blobs: <_>::default() },
     };
-    let (mut clock, ages) = image.times();
+    let (mut clock, ages) = (image.clock_at_root(), image.times().1);
     let (contents, env) = (Contents { image: image.only(shards.clone()), blobs }, Env::os(dir));
     work.run(|meter| install(place, &contents, &env, meter))?;
 
@@ -81,6 +83,7 @@ pub fn extract(
     save(draft)?;
     store.close()?;
     let snapshot = Snapshot::durable(env, <_>::default())?;
-    let latest = (clock > 0).then(|| route.latest_clock(place, &stock)).transpose()?;
-    Ok(Extracted { snapshot, clock: latest.map(|it| it.max(clock)), ages })
+    let clock_at_root = (clock > 0).then_some(clock);
+    let latest = clock_at_root.map(|_| route.latest_clock(place, &stock)).transpose()?;
+    Ok(Extracted { snapshot, clock: latest.map(|it| it.max(clock)), clock_at_root, ages })
 }

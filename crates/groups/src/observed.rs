@@ -22,6 +22,7 @@ pub struct Observed {
     snapshot: Snapshot,
     survey: Survey,
     shows_sealed: bool,
+    is_timeless: bool,
     /// For each part that it leaves out as replaced, the key of the record that says so.
     replaced: Vec<Bytes>,
 }
@@ -82,8 +83,14 @@ impl Observed {
             survey: Survey::new(site, snapshot.head().seq, &entries)?,
             snapshot,
             shows_sealed,
+            is_timeless: false,
             replaced: Vec::new(),
         })
+    }
+
+    /// If it `is_timeless`, timers have the time that they had left at its root, and not now.
+    pub fn timeless(self, is_timeless: bool) -> Self {
+        Self { is_timeless, ..self }
     }
 
     /// Leaves out the copies that others have replaced, if their letters may not have arrived. Only their
@@ -193,7 +200,9 @@ impl Observed {
                 }
             }
         }
-        let (clock, ages) = (self.snapshot.clock(), has_ages.then(|| self.snapshot.commit_ages()));
+        let clock =
+            if self.is_timeless { self.snapshot.clock_at_root() } else { self.snapshot.clock() };
+        let ages = has_ages.then(|| self.snapshot.commit_ages());
         let mut all = Vec::new();
         for (part, scans) in scans {
             let moment = self.calendar(&part.value)?.at(clock, ages.as_ref());

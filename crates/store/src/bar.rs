@@ -83,6 +83,19 @@ impl ByKey {
         }
     }
 
+    /// Only takes out of `page` the keys that are surely gone, however short that leaves it.
+    pub fn thin(
+        self,
+        (shard, page): (ShardId, &mut Page),
+        ask: impl Fn(Read) -> Result<Answer>,
+    ) -> Result<()> {
+        for item in std::mem::take(&mut page.entries) {
+            let verdict = self.judge(shard, &item.key, &mut |read| ask(read).map(Lookup::Found))?;
+            page.entries.extend((!matches!(verdict, Lookup::Found(Verdict::Gone))).then_some(item));
+        }
+        Ok(())
+    }
+
     /// A page that has lost keys is filled up again, so it is as if they had been deleted.
     fn sift_page(
         self,

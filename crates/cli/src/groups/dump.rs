@@ -105,7 +105,8 @@ struct Line<'a> {
 impl Dump {
     pub fn of_cluster(&self, remote: &Remote) -> Result<()> {
         let reader = runtime::block_on(remote.connect_to_show())?.group(self.named().clone());
-        let (mut dump, began) = (runtime::block_on(reader.dump())?, Instant::now());
+        let (mut dump, began) =
+            (runtime::block_on(reader.dump_with(self.is_timeless()))?, Instant::now());
         while dump.awaits_letters && !dump.has_letters && !self.without_letters {
             ensure!(
                 began.elapsed() < remote.timeout.map_or(Config::default().timeout, |it| it.0),
@@ -114,7 +115,7 @@ impl Dump {
                  --without-letters"
             );
             std::thread::sleep(PATIENCE[1]);
-            dump = runtime::block_on(reader.dump())?;
+            dump = runtime::block_on(reader.dump_with(self.is_timeless()))?;
         }
         if dump.has_letters && !self.without_letters {
             return refuse("from this group");
@@ -156,7 +157,7 @@ impl Dump {
         // Only that time can show that another dump has what this one leaves out.
         let has_others = self.group.is_none() && within.is_some_and(|it| !it.is_zero());
         let groups_of = |snapshot| {
-            let all = Observed::new(snapshot, shows_sealed)?;
+            let all = Observed::new(snapshot, shows_sealed)?.timeless(self.is_timeless());
             match has_others && !self.without_letters {
                 true => all.without_frozen_letters(),
                 false => Ok(all),
@@ -240,6 +241,11 @@ impl Dump {
         self.print(&head, None, &cover, entries)
     }
 
+    /// Whether one root must always give the same bytes.
+    fn is_timeless(&self) -> bool {
+        self.ages == Some(false)
+    }
+
     pub fn of_backups(&self, from: &str, at: Option<Moment>) -> Result<()> {
         let spinner = progress::spinner("reading the backups");
         let found = super::saved::find(from, at, self.named())?;
@@ -251,7 +257,8 @@ impl Dump {
         let own = Host::rules_at(&found.snapshot, copy, name).ok();
         let cover = Cover::of_rules(own.map(|it| [it, found.calendar.pool_rules.clone()].concat()));
         let has_ages = self.ages.unwrap_or(cover.may_have_rules());
-        let moment = found.calendar.at(found.clock, has_ages.then_some(&found.ages));
+        let clock = if self.is_timeless() { found.clock_at_root } else { found.clock };
+        let moment = found.calendar.at(clock, has_ages.then_some(&found.ages));
         let entries = Entry::all_of((&found.snapshot, moment), &found.part, self.named())?;
         let mut entries =
             entries.filter(|it| it.as_ref().map_or(true, |it| self.selects(it))).peekable();

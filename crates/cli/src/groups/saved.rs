@@ -24,6 +24,7 @@ pub struct Extract {
     pub calendar: Calendar,
     /// See [`Extracted`].
     pub clock: Option<u64>,
+    pub clock_at_root: Option<u64>,
     pub ages: Ages,
     _dir: Folder,
 }
@@ -109,10 +110,10 @@ pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     if part.value.state != State::Owned {
         tracing::warn!("this is the group as it was when it moved: {from} has no later copy");
     }
-    let (Extracted { snapshot, clock, ages }, _dir) =
+    let (Extracted { snapshot, clock, clock_at_root, ages }, _dir) =
         read_shards(&place(partition)?, found, part.value.copy.all_shards(), scratch)?;
     let (part, calendar, head) = (part.clone(), calendar.clone(), found.head);
-    Ok(Extract { snapshot, part, partition, head, calendar, clock, ages, _dir })
+    Ok(Extract { snapshot, part, partition, head, calendar, clock, clock_at_root, ages, _dir })
 }
 
 fn open(from: &str, partition: Option<u32>) -> Result<Option<Place>> {

@@ -38,11 +38,18 @@ pub struct LaneEntries {
 impl GroupReader {
     /// Starts a dump of the lanes that the group lists, or of all if it lists none.
     pub async fn dump(&self) -> Result<GroupDump> {
+        self.dump_with(false).await
+    }
+
+    /// The same, but with `timers_at_root` those have the time that they had left at its root. Then one
+    /// root always gives one dump.
+    pub async fn dump_with(&self, timers_at_root: bool) -> Result<GroupDump> {
         let open = |node, header, group| async move {
             let request = pb::GroupDumpRequest {
                 header: Some(header),
                 group: Some(group),
                 takes_timers: true,
+                timers_at_root,
             };
             let mut chunks = rpc(&node).dump(request).await?.into_inner();
             let first = chunks.message().await?.ok_or_else(cut_short)?;

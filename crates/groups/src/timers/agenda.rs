@@ -60,6 +60,26 @@ impl Agenda {
         (survey, seat): (&Survey, &Seat),
         group: (Position, &[u8]),
     ) -> Option<Bar> {
+        let times = self.times((store, staleness), (survey, seat))?;
+        let by_key = survey.indexed.contains(&seat.copy.number).then_some(times);
+        let bar = self.bar_until(store, (survey, seat), &queue(seat.copy, group), times.until)?;
+        Some(Bar { by_key, ..bar })
+    }
+
+    /// What a snapshot that is taken now of all groups at `seat` must leave out, if that may be anything.
+    pub fn late_keys(&self, store: &Store, (survey, seat): (&Survey, &Seat)) -> Option<ByKey> {
+        let ByKey { until, .. } = self.times((store, None), (survey, seat))?;
+        // The leader's clock as it is guessed may be ahead, and this copy's own is not.
+        let sure = until.min(survey.skew(seat.copy).to_copy(store.clock()?));
+        survey.indexed.contains(&seat.copy.number).then_some(ByKey { until, sure })
+    }
+
+    /// Those by which such reads go, unless no timer at all is late.
+    fn times(
+        &self,
+        (store, staleness): (&Store, Option<Duration>),
+        (survey, seat): (&Survey, &Seat),
+    ) -> Option<ByKey> {
         let clocks = match staleness {
             Some(staleness) => store.leaders_clock_when_stale(staleness)?,
             None => [0, store.leaders_clock()?],
@@ -71,13 +91,13 @@ impl Agenda {
             && seat.tenure <= self.through.load(SeqCst)
             && late < self.calm_until.load(SeqCst);
         let skew = (!is_calm).then(|| survey.skew(seat.copy))?;
-        let (until, sure) = (skew.to_copy(late) + 1, if sure > 0 { skew.to_copy(sure) } else { 0 });
-        let by_key = survey.indexed.contains(&seat.copy.number).then_some(ByKey { until, sure });
-        let bar = self.bar_until(store, (survey, seat), &queue(seat.copy, group), until)?;
-        Some(Bar { by_key, ..bar })
+        Some(ByKey {
+            until: skew.to_copy(late) + 1,
+            sure: if sure > 0 { skew.to_copy(sure) } else { 0 },
+        })
     }
 
-    /// The same for a linearizable read of a stored `key`. An own key has none.
+    /// The [bar](Self::bar) of a linearizable read of a stored `key`. An own key has none.
     pub fn bar_for_key(&self, store: &Store, place: (&Survey, &Seat), key: &Bytes) -> Option<Bar> {
         store.clock().filter(|_| keys::prefix_len(key) > 0)?;
         let start = key.iter().position(|byte| *byte == b'/')? + 1;

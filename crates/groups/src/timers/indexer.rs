@@ -115,15 +115,11 @@ fn adopt(
     next: &mut Bytes,
     (commit, reads): (&mut Commit, &mut usize),
 ) -> Result<()> {
-    let (all, before) = (Scan::prefix(copy.first_shard, copy.key(b"")), commit.ops.len());
-    let mut limit = 1;
+    let (all, mut limit) = (Scan::prefix(copy.first_shard, copy.key(b"")), 1);
     while *reads < READS {
         let page = store.scan(all.clone().resume(next.clone()).limit(limit))?;
         let Some(first) = page.entries.first() else {
-            // Not beside puts, since feeds and views take such a commit for a step.
-            if commit.ops.len() == before {
-                *commit = std::mem::take(commit).put(DEEDS_SHARD, index::indexed(copy.number), "");
-            }
+            *commit = std::mem::take(commit).put(DEEDS_SHARD, index::indexed(copy.number), "");
             break;
         };
         (*next, limit, *reads) = (next_stop(&first.key), 1, *reads + 1);

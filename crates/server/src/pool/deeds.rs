@@ -4,6 +4,7 @@
 //! is placed, so they lack none that its caller has seen.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::timers::Agenda;
 use shardroot_groups::{Author, Position, Seat, Translator, keys};
 use shardroot_store::{
-    Answer, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
+    Answer, ByKey, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
 };
 use shardroot_wire::status_of;
 use tonic::Status;
@@ -126,6 +127,14 @@ impl Deeds {
         let (position, (seat, deed)) = view.seat(group).map_err(status_of)?;
         let barred = self.barred(view, (store, staleness), (position, group), (seat, deed));
         Ok((position, seat, store.clone().under_deed(barred.unwrap_or_else(|| deed.clone()))))
+    }
+
+    /// By copy, what a snapshot that is taken now must leave out.
+    pub(super) fn late_keys(&self, view: &View, store: &Store) -> BTreeMap<u32, ByKey> {
+        let late = |seat: &Seat| {
+            Some((seat.copy.number, self.agenda.late_keys(store, (&view.survey, seat))?))
+        };
+        view.seats.iter().filter_map(|it| late(&it.0)).collect()
     }
 
     /// `deed` with a bar, if reads of `group` that begin now must wait for its timers.

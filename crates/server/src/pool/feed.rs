@@ -8,7 +8,7 @@ use shardroot_groups::feed::{Answer, Deed, Scope, entries_of};
 use shardroot_groups::records::{self, Part, Saved, Site, Stage, Survey};
 use shardroot_groups::{Position, Positions};
 use shardroot_store::observer::{Change, Cursor, Selection, Sieve, Snapshot};
-use shardroot_store::{Bytes, DEEDS_SHARD, Group, Scan, Seq, Store};
+use shardroot_store::{ByKey, Bytes, DEEDS_SHARD, Group, Scan, Seq, Store};
 use shardroot_wire::pb::feeds_client::FeedsClient;
 use shardroot_wire::pb::feeds_server::Feeds;
 use shardroot_wire::pb::sight::Outcome;
@@ -110,9 +110,12 @@ impl Feeds for Rpc {
     }
 }
 
+/// Each with what it must leave out.
+type Scans = VecDeque<(Scan, Option<ByKey>)>;
+
 /// What a snapshot has yet to read. A plain partition's has nothing.
 #[derive(Clone)]
-struct Unread(Option<(SharedSnapshot, VecDeque<Scan>)>);
+struct Unread(Option<(SharedSnapshot, Scans)>);
 
 impl Pages for Unread {
     type Chunk = pb::SnapshotChunk;
@@ -149,6 +152,9 @@ impl Service {
             {
                 self.await_group(&store, group).await?;
             }
+            // One of the whole pool cannot wait for every group. Its feed goes on to give those deletes.
+            let view = self.deeds.last(&store).filter(|_| matches!(scope, Scope::Pool));
+            let late = view.map(|it| self.deeds.late_keys(&it, &store)).unwrap_or_default();
             let snapshot = self.snapshot(&header).await?;
             let site = Site { partition: 0, origin: snapshot.info().into() };
             let read = snapshot.clone();
@@ -166,9 +172,12 @@ impl Service {
                 bytes += store.bytes_in(it.value.copy.all_shards());
                 fits
             });
-            let scans = deeds.iter().flat_map(|it| scope.scans(it.value.copy, &it.value.positions));
+            let scans = deeds.iter().flat_map(|Saved { value: it, .. }| {
+                let by_key = late.get(&it.copy.number).copied();
+                scope.scans(it.copy, &it.positions).into_iter().map(move |scan| (scan, by_key))
+            });
             let scans = VecDeque::from_iter(scans);
-            self.check_sound(&header, |shard| scans.iter().any(|it| it.shard == shard)).await?;
+            self.check_sound(&header, |shard| scans.iter().any(|it| it.0.shard == shard)).await?;
             (first, rest) = (sight(site, survey.seq, &deeds), Some((snapshot, scans)));
         }
         first.reached = Some(reached(&store));
@@ -212,21 +221,25 @@ fn sight_of_plain(store: &Store) -> pb::Sight {
 }
 
 /// Reads on in `scans`, until it has enough for a message.
-fn chunk(
-    snapshot: &Snapshot,
-    scans: &mut VecDeque<Scan>,
-) -> shardroot_store::Result<Vec<pb::LaneChunk>> {
+fn chunk(snapshot: &Snapshot, scans: &mut Scans) -> shardroot_store::Result<Vec<pb::LaneChunk>> {
     let (mut lanes, mut room) = (Vec::new(), CHUNK_BYTES);
-    while let Some(scan) = scans.pop_front_if(|_| room > 0) {
-        let page = snapshot.scan(Scan {
+    while let Some((scan, by_key)) = scans.pop_front_if(|_| room > 0) {
+        let mut page = snapshot.scan(Scan {
             max_bytes: room,
             limit: 1 + room / ENTRY_BYTES,
             ..scan.clone()
         })?;
         let bytes = page.entries.iter().map(|it| ENTRY_BYTES + it.key.len() + it.value.len());
         room = room.saturating_sub(bytes.sum());
+        if let Some(by_key) = by_key {
+            by_key.thin((scan.shard, &mut page), |read| {
+                Ok(snapshot.read(&[read])?.answers.remove(0))
+            })?;
+        }
         lanes.extend(entries_of(&page.entries).map(pb::LaneChunk::from));
-        page.cursor.into_iter().for_each(|cursor| scans.push_front(scan.clone().resume(cursor)));
+        page.cursor
+            .into_iter()
+            .for_each(|cursor| scans.push_front((scan.clone().resume(cursor), by_key)));
     }
     Ok(lanes)
 }

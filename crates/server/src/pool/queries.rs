@@ -148,7 +148,7 @@ impl Service {
 
     async fn open_group(
         self: &Arc<Self>,
-        pb::GroupDumpRequest { header, group, takes_timers }: pb::GroupDumpRequest,
+        pb::GroupDumpRequest { header, group, takes_timers, timers_at_root }: pb::GroupDumpRequest,
     ) -> Result<(pb::GroupChunk, Dumping), Status> {
         let (header, group) = (header.unwrap_or_default(), Group::from(group.unwrap_or_default()));
         let store = self.for_reads(&header).await?;
@@ -165,7 +165,9 @@ impl Service {
         let snapshot = self.snapshot(&header).await?;
         let (live, skew) = (store.clone(), self.deeds.last(&store).map(|it| it.survey.skew(copy)));
         let now = skew.zip(live.clock()).map(|(skew, now)| skew.to_copy(now));
-        let timers = now.map(|now| (timers::scan(copy, &group.name), now));
+        let then = skew.zip(snapshot.clock_at_root()).map(|(skew, then)| skew.to_copy(then));
+        let timers = (if timers_at_root { then } else { now })
+            .map(|now| (timers::scan(copy, &group.name), now));
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let versions = blocking(move || Host::ages(&store, copy)).await?;
         let scans = VecDeque::from_iter(copy.scans(&group));

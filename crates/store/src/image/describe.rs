@@ -88,6 +88,11 @@ impl Image {
         self.catalog.overview.info
     }
 
+    /// What its partition's clock said at its root, or 0 if that had not started.
+    pub fn clock_at_root(&self) -> u64 {
+        self.catalog.overview.elapsed
+    }
+
     /// What its partition's clock said when it was made, or 0 if that had not started, and how
     /// old its commits were.
     pub fn times(&self) -> (u64, crate::catalog::Ages) {

@@ -303,6 +303,11 @@ impl Snapshot {
         Ok(KeyAges { commits: self.commit_ages(), loads: expiry.loads() })
     }
 
+    /// What its partition's clock said at its root. That is the same on every copy.
+    pub fn clock_at_root(&self) -> Option<u64> {
+        Some(self.catalog().overview.elapsed).filter(|time| *time > 0)
+    }
+
     /// What its partition's clock says now at least, unless no timer has started that.
     pub fn clock(&self) -> Option<u64> {
         Some(self.catalog().overview.clock(&self.commit_ages())).filter(|time| *time > 0)

@@ -268,6 +268,13 @@ fn a_late_timer_holds_up_only_its_key_and_a_stale_read_leaves_that_out() {
     let (store, survey, seat) = scene.place();
     let key = scene.stored().into_iter().find(|it| it.value == "a").unwrap().key;
     assert!(scene.agenda.bar_for_key(&store, (&survey, &seat), &key).is_some());
+    let lane = seat.copy.scans(&scene.group).remove(0);
+    let (late, mut page) =
+        (scene.agenda.late_keys(&store, (&survey, &seat)), store.scan(lane.clone()).unwrap());
+    late.unwrap()
+        .thin((lane.shard, &mut page), |it| Ok(store.read(&[it])?.answers.remove(0)))
+        .unwrap();
+    assert_eq!(Vec::from_iter(page.entries.into_iter().map(|it| it.value)), ["b", "e", "f"]);
 }
 
 /// Bugs 1772 and 1820.
