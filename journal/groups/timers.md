@@ -1,6 +1,6 @@
 # Timers
 
-A timer is a key of its group, `!xDEADLINE-SEQ-PLACE`, so it moves, is backed up and is erased with the group. [The manual](../../docs/building/timers.md) has what users are promised.
+A timer is a key of its group, `!xDEADLINE-SEQ-PLACE`, so it moves, is backed up and is erased with the group. [The manual](../../docs/building/timers.md) has what users are promised. [The index](timer-index.md) has since replaced the walk and the wait of a whole group.
 
 ## The clock
 
