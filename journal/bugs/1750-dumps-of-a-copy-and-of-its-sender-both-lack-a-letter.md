@@ -7,7 +7,7 @@ Found by: the tester of the stated limits
 
 **Cause.** A lone store that was closed is not stale, wherever it lies. Nothing in a directory tells it from an old copy of itself.
 
-**Fix.** A dump of groups refuses a directory that has no node, unless `--without-letters`, `--allow-stale`, `--sealed` or `--within 0s` accepts that it stands alone. A replica's directory always needed a flag then.
+**Fix.** A dump of groups refuses a directory that has no node, unless `--without-letters`, `--allow-stale` or `--within 0s` accepts that it stands alone. A replica's directory always needed a flag then.
 
 **Also weighed.** Naming each receiver's `seq` in the sender's dump. `load` would have to keep a record in the destination, and could refuse only the second of the two loads.
 

@@ -7,7 +7,7 @@ Found by: a trial as a new user
 
 **Cause.** A dump had no rules, `erase` keeps them, and `load` keeps ages.
 
-**Fix.** A group's dump names, in its first line, the rules that held: its own and the pool's, from a cluster, a directory or a backup. A load into the same group saves nothing if a rule now holds that the dump lacks, or that is shorter. `--accept-new-rules` goes on.
+**Fix.** A group's dump names, in its first line, the rules that held: its own and the pool's, from a cluster, a directory or a backup. A load into the same group saves its keys, and then fails if a rule now deletes any of them sooner, unless it has `--accept-new-rules`.
 
 **Also weighed.** Refusing only keys that are past the rule already. That misses a key of ten minutes under a new rule of thirty. Comparing for every load would refuse an ordinary copy into a group with other rules.
 

@@ -5,7 +5,6 @@ use std::collections::HashMap;
 use futures_util::future::join_all;
 use shardroot_wire::pb::{self, groups_client::GroupsClient};
 use tokio::time::Instant;
-use tonic::Code;
 
 use crate::fleet::check_name;
 use crate::route::{Backoff, Node};
@@ -95,11 +94,8 @@ impl Client {
             self.fence_of(addr).await?;
             let (header, positions) = (route.header(), positions.to_string());
             let request = pb::CompactRequest { header, positions, ..<_>::default() };
-            match route.fleet.rpc(addr)?.check_purge(request).await {
-                // Release 0.5.0 cannot tell.
-                Err(status) if status.code() == Code::Unimplemented => Ok(<_>::default()),
-                report => Ok(report.map_err(|it| route.failure(it).at(addr))?.into_inner()),
-            }
+            let report = route.fleet.rpc(addr)?.check_purge(request).await;
+            Ok(report.map_err(|it| route.failure(it).at(addr))?.into_inner())
         };
         let members = self.members().await?;
         let reports = join_all(members.iter().map(|addr| check(addr))).await;
@@ -127,15 +123,12 @@ impl Client {
         Ok(response.map_err(|status| route.failure(status).at(&node.addr))?.into_inner())
     }
 
-    /// Says whether the partition has logged it. One of release 0.5.0 cannot.
+    /// Says whether the partition has logged it. A lone node does not.
     async fn order_compaction(&self, shard: Option<ShardId>) -> Result<bool> {
         let call = |node: Node| async move {
             let request =
                 pb::CompactRequest { header: self.route().header(), shard, ..<_>::default() };
-            match node.rpc().order_compaction(request).await {
-                Err(status) if status.code() == Code::Unimplemented => Ok(false),
-                order => Ok(order?.into_inner().is_logged),
-            }
+            Ok(node.rpc().order_compaction(request).await?.into_inner().is_logged)
         };
         self.retry(Want::LEADER, call).await
     }

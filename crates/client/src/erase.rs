@@ -71,7 +71,7 @@ impl Client {
                 let up_to = heard.get(&at).map(|it| it.0);
                 async move { (at, self.partition(at).drain(group, up_to).await) }
             });
-            let (mut causes, mut old) = (BTreeSet::new(), None);
+            let mut causes = BTreeSet::new();
             for (at, reply) in join_all(asks).await {
                 match reply {
                     Ok(reply) => {
@@ -84,10 +84,6 @@ impl Client {
                         causes.extend(reply.waiting.iter().map(|it| format!("those {it} wait")));
                     }
                     Err(error @ (Error::Denied(_) | Error::Invalid(_))) => return Err(error),
-                    Err(Error::Failed(why)) if why.contains("does not know this call") => {
-                        causes.insert(format!("partition {at} runs a release that cannot tell"));
-                        old = Some(at);
-                    }
                     Err(error) => _ = causes.insert(format!("partition {at}: {error}")),
                 }
             }
@@ -97,12 +93,7 @@ impl Client {
             if stirred.elapsed() >= self.route().fleet.config.timeout {
                 causes.extend(causes.is_empty().then(|| format!("no partition serves {rest}")));
                 let why = format!("{UNDER_WAY}: {}", Vec::from_iter(causes).join("; "));
-                return Err(match old {
-                    Some(at) => Error::Invalid(format!(
-                        "nothing was changed: upgrade partition {at} first: {why}"
-                    )),
-                    None => Error::Unavailable(why),
-                });
+                return Err(Error::Unavailable(why));
             }
             sleep(PAUSE).await;
         }
@@ -214,7 +205,7 @@ impl Erasure {
 impl Tour {
     /// Fails unless all that its copies' values are `held_by` lets go by itself.
     pub fn check<'a>(&self, mut held_by: impl Iterator<Item = &'a String>) -> Result<()> {
-        // Only a partition that is being upgraded from 0.5.0 has such a copy.
+        // A lone node logs no order that it could carry out later.
         let why = if held_by.any(|it| it.starts_with("copy:")) {
             "a copy was not compacted, and keeps the values: bring it back first"
         } else if self.is_early {

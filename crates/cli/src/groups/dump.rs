@@ -171,7 +171,7 @@ impl Dump {
         };
         let (mut snapshot, began) = (observe()?, Instant::now());
         // A lone store that was closed is not stale, and nor is a copy of it from long ago.
-        let stands_alone = self.without_letters || shows_sealed || within == Some(Duration::ZERO);
+        let stands_alone = self.without_letters || within == Some(Duration::ZERO);
         ensure!(
             stands_alone || snapshot.has_node()? || groups_of(snapshot.clone())?.awaits_reconcile(),
             "no node runs here, so nothing shows that this directory has the letters that their \

@@ -12,6 +12,7 @@ use shardroot_store::{
     split_number, timers,
 };
 
+use super::load_rules::Rules;
 use super::load_timers::{Name, Timers};
 use crate::args::{Remote, Span};
 use crate::json::{CUT_SHORT, Failure, Input, RawLine, Spelled, key_mark};
@@ -165,7 +166,7 @@ pub async fn run(
     let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
     let (reader, (timers, summary)) = (client.group(group.clone()), Default::default());
     let mut load = Load { client, group: group.clone(), overwrites, timers, ages: None, summary };
-    let (mut entries, mut bytes) = (Entries::new(), 0);
+    let (mut entries, mut bytes, mut rules) = (Entries::new(), 0, Rules::default());
     let (mut ending, mut may_end, mut is_empty, mut has_ages) =
         (Ending::Anywhere, true, true, false);
     while let Some(line) =
@@ -173,10 +174,10 @@ pub async fn run(
     {
         is_empty = false;
         match line? {
-            Line::First(next, own_seq, rules) => {
+            Line::First(next, own_seq, then) => {
                 ensure!(may_end, input.mistake(CUT_SHORT));
-                if let Some(rules) = rules.filter(|_| !new_rules) {
-                    super::load_rules::check(&reader, &rules).await?;
+                if let Some(then) = then.filter(|_| !new_rules) {
+                    rules.begin(&reader, then).await?;
                 }
                 if let Some(seq) = own_seq {
                     super::load_keys::take_back(&reader, seq).await?;
@@ -186,6 +187,7 @@ pub async fn run(
             }
             Line::Entry { lane, key, value, timer, signs } => {
                 may_end = ending.take(&key, signs).map_err(|why| anyhow!(input.mistake(why)))?;
+                rules.note(&key);
                 bytes += value.as_ref().map_or(0, |it| key.len() + it.0.len());
                 has_ages |= value.as_ref().is_some_and(|it| !it.1.is_zero());
                 if let Some(left) = timer {
@@ -218,6 +220,7 @@ pub async fn run(
         let keys = names.into_iter().map(|name| (name, None)).collect();
         load.save(Part { keys, age: Duration::ZERO }).await?;
     }
+    rules.check()?;
     out.in_partition(Some(reader.locate().await?.partition)).line(&load.summary)
 }
 

@@ -31,15 +31,12 @@ struct Survey {
     claimed: Positions,
     /// Those that told the node nothing, or `None` if no node could make it.
     silent: Option<Vec<u32>>,
-    /// The node runs 0.5.0, which makes none. That is no sign of an overload, so [`FEW`] are asked at a time.
-    is_refused: bool,
 }
 
 impl Suspects {
     /// Takes in a node's answer, or that none came.
     pub fn note(&mut self, answer: Option<pb::RouteList>, is_awaited: impl Fn(Range<u64>) -> bool) {
         let survey = self.survey.insert(Survey::default());
-        survey.is_refused = answer.as_ref().is_some_and(|it| !it.is_surveyed);
         let Some(pb::RouteList { is_surveyed: true, positions, silent }) = answer else { return };
         survey.silent = Some(silent);
         for (partition, positions) in positions {
@@ -68,13 +65,10 @@ impl Suspects {
         eligible: impl Iterator<Item = u32>,
         now: Instant,
     ) -> Vec<u32> {
-        let Some(Survey { claimed, silent, is_refused, .. }) = &self.survey else {
+        let Some(Survey { claimed, silent, .. }) = &self.survey else {
             return Vec::new();
         };
-        let turn = self
-            .turn
-            .filter(|it| now < it.0 + TURN)
-            .unwrap_or((now, if *is_refused { FEW } else { 1 }));
+        let turn = self.turn.filter(|it| now < it.0 + TURN).unwrap_or((now, 1));
         if turn.1 == 0 || lost.all(|it| claimed.intervals().any(|all| all.contains(&it))) {
             return Vec::new();
         }
@@ -95,17 +89,16 @@ impl Suspects {
 }
 
 #[test]
-fn a_few_are_asked_in_turn_and_only_while_no_holder_is_known() {
+fn they_are_asked_in_turn_and_only_while_no_holder_is_known() {
     let (mut suspects, began) = (Suspects::default(), Instant::now());
     let draw = |it: &mut Suspects, turn| it.draw([5].into_iter(), 0..20, began + TURN * turn);
     assert_eq!(draw(&mut suspects, 0), [0; 0]);
-    suspects.note(Some(pb::RouteList::default()), |_| true);
-    assert_eq!(draw(&mut suspects, 0), Vec::from_iter(0..8));
+    suspects.note(None, |_| true);
+    assert_eq!(draw(&mut suspects, 0), [0]);
     assert_eq!(draw(&mut suspects, 0), [0; 0]);
     suspects.excuse();
-    assert_eq!(draw(&mut suspects, 0), [8]);
-    assert_eq!(draw(&mut suspects, 1), Vec::from_iter(9..17));
-    assert_eq!(draw(&mut suspects, 2), [17, 18, 19, 0, 1, 2, 3, 4]);
+    assert_eq!(draw(&mut suspects, 0), [1]);
+    assert_eq!([1, 2].map(|turn| draw(&mut suspects, turn)), [[2], [3]]);
 
     let mut list = pb::RouteList { is_surveyed: true, silent: vec![3, 12], ..<_>::default() };
     suspects.note(Some(list.clone()), |_| true);

@@ -56,7 +56,7 @@ pub struct Args {
     /// Load a dump of a store with another shard count. Keys keep their shards' numbers
     #[arg(long)]
     other_shards: bool,
-    /// Load a group's own dump though a retention rule has come since that deletes its keys sooner
+    /// Succeed though a retention rule has come since a group's own dump that deletes its keys sooner
     // It gains no speed. Off, because that rule may be the mistake that the load is to undo. Turn it on
     // when the rule is meant: journal/bugs/1812-group-recipe-keeps-the-rule-that-emptied-it.md.
     #[arg(long, requires = "group")]

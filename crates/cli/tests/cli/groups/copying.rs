@@ -172,11 +172,16 @@ fn a_group_is_not_loaded_back_under_a_rule_that_has_come_since() {
         let dumps = offline.into_iter().chain([pool.call("dump")]);
         let dumps = Vec::from_iter(dumps.map(|it| it.args(["--group=a"]).run().success().stdout));
         let load = |dump: &String, flags| pool.call(flags).input(dump.clone()).run();
+        // Neither deletes any of its keys sooner.
+        pool.last(&format!("retention set {whose} --keys=typing/ --after=1h"));
+        pool.last(&format!("retention set {whose} --keys=m --after=3650d"));
         dumps.iter().for_each(|dump| drop(load(dump, "load --group=a").success()));
 
         pool.last(&format!("retention set {whose} --keys=m/ --after=30m"));
         for dump in &dumps {
+            pool.last("delete --group=a m/1");
             load(dump, "load --group=a").fails_with("sooner than when the dump was made");
+            assert_eq!(pool.last("get --group=a m/1")["value"], "hi");
             load(dump, "load --group=a --accept-new-rules").success();
             load(dump, "load --group=b").success();
         }
@@ -192,6 +197,8 @@ fn a_lone_directory_with_no_node_cannot_show_that_it_has_its_letters() {
     pool.cluster.signal(home, Signal::TERM);
     let dump = || shardroot(["dump", "--group=a", "--dir", node["dir"].as_str().unwrap()]);
     eventually("it has closed", || dump().run().stderr.contains("no node runs here").then_some(()));
+    let all = ["dump", "--groups", "--sealed", "--within=10m", "--dir"];
+    shardroot(all).args([node["dir"].as_str().unwrap()]).run().fails_with("no node runs here");
     assert_eq!(dump().args(["--without-letters"]).run().success().last()["value"], "v");
 }
 
