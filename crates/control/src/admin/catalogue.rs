@@ -7,7 +7,7 @@ use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placeme
 use tonic::Status;
 
 use super::create::{self, Recreation, Shards};
-use super::fleet::{self, ASKING, Fleet, Patience, Report};
+use super::fleet::{self, ASKING, Fleet, Patience, Report, STARTING};
 use super::health::{Problem, Severity};
 use super::judges::Judges;
 use super::number::Number;
@@ -56,6 +56,9 @@ pub async fn add(
         meet(fleet, &map.cluster.clone().unwrap_or_default().name, machines, patience).await?;
     let machines = &zones::as_told(machines, &nodes)[..];
     zones::check_joining(map, machines)?;
+    if map::placement(map, CATALOGUE).is_none() {
+        await_lone_starts(fleet, map).await?;
+    }
     let known = map.clone();
     let create = async |judges: &Judges| {
         judges.hear(fleet, map).await;
@@ -83,6 +86,21 @@ pub async fn add(
     };
     Judges::while_recreating(fleet, &known, (CATALOGUE, machines), create).await?;
     await_lists(fleet, map, patience).await
+}
+
+/// Gives lone nodes that are starting the time to serve. One that first heard of a catalogue, which has
+/// no list of it, would ask to be confirmed.
+async fn await_lone_starts(fleet: &Fleet, map: &ClusterMap) -> Result<()> {
+    let is_lone = |it: &&Placement| it.hosts.len() == 1 && it.version > 0;
+    let (lone, began) =
+        (Vec::from_iter(map::live(map).filter(is_lone).cloned()), fleet.stopwatch());
+    let is_starting = |report: &Report| report.answer.is_ok() && !report.serves();
+    while census::take(fleet, &lone).await?.iter().flatten().any(is_starting)
+        && began.elapsed() < STARTING
+    {
+        fleet.sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
 }
 
 /// Even the first has a generation, so that it supersedes one that `map` has missed.

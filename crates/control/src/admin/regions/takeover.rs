@@ -12,7 +12,7 @@ use super::switch::Switch;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Report};
 use crate::admin::span::Span;
 use crate::admin::succession::{extent, seq_of};
-use crate::admin::{catalogue, census, create};
+use crate::admin::{catalogue, census, create, sides};
 use crate::map::{self, CATALOGUE};
 
 /// How long voters that answer have to elect a leader, which loses nothing.
@@ -27,12 +27,14 @@ pub(super) struct Complete {
 }
 
 /// The nodes that have a log of their partition and are `there`, the most complete first.
+/// There are none if even that one has yet to copy the entry that added it: it has only a log's start.
 pub(super) fn holders(reports: &[Report], there: impl Fn(&str) -> bool) -> Vec<&Description> {
     let there = reports.iter().filter(|report| there(&report.host.zone));
     let holds = |node: &&Description| !node.members.is_empty() && !node.is_replaced;
     let mut holders = Vec::from_iter(there.flat_map(|report| &report.answer).filter(holds));
     holders.sort_by_key(|node| std::cmp::Reverse((node.last_term, node.last_index)));
-    holders
+    let is_member = |node: &&Description| sides::members(node).any(|host| host.addr == node.addr);
+    if holders.first().is_some_and(is_member) { holders } else { Vec::new() }
 }
 
 /// Those in the region that is active in `map`.
@@ -227,7 +229,25 @@ async fn force(
 
 #[cfg(test)]
 mod tests {
+    use shardroot_wire::pb::{Host, HostStatus};
+
     use super::*;
+
+    #[test]
+    fn standbys_that_have_yet_to_copy_their_own_addition_do_not_take_over() {
+        let host = |addr: &str| Host { addr: addr.into(), ..Host::default() };
+        let objection_if = |members: &[&str]| {
+            let member = |addr: &&str| HostStatus { host: Some(host(addr)), ..<_>::default() };
+            let reports = ["w1", "w2"].map(|addr| {
+                let members = members.iter().map(member).collect();
+                let node = Description { addr: addr.into(), members, ..<_>::default() };
+                Report { host: host(addr), answer: Ok(node) }
+            });
+            objection(&ClusterMap::default(), "west", &reports)
+        };
+        assert!(objection_if(&["db1"]).is_some());
+        assert_eq!(objection_if(&["db1", "w1", "w2"]), None);
+    }
 
     #[test]
     fn no_heir_takes_over_from_below_the_seq_that_the_operator_accepted() {
