@@ -9,6 +9,6 @@ Found by: the tester of the clients
 
 **Fix.** It falls once any position is lost, and rises again when all have a place and have reached their goals. Over HTTP the cursor's line has the flag too, where nothing marked a snapshot's end.
 
-**Test.** Each storm of `groups-sim` asserts that no batch with a reset has caught up. Also wrong/mirror-says-caught-up-with-an-empty-copy.
+**Test.** `a_feed_has_not_caught_up_from_a_reset_until_its_snapshot_is_whole_again`, and wrong/mirror-says-caught-up-with-an-empty-copy. An assertion in the storms of `groups-sim` was tried first, and passed without the fix too.
 
 **Cost.** None.

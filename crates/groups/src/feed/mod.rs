@@ -11,6 +11,8 @@ mod cursor;
 mod notes;
 mod passed;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::{Context, Poll};

@@ -174,8 +174,6 @@ impl Consumer {
         if !had_begun && self.feed.cursor().has_begun() {
             self.mirrors.iter_mut().zip(tenants).for_each(|(it, of)| it.began = Some(of.last_seq));
         }
-        let is_emptied = self.dumps && events.iter().any(|it| matches!(it, Event::Reset(_)));
-        assert!(!(is_emptied && self.feed.has_caught_up()), "an emptied copy has caught up");
         events.into_iter().for_each(|event| self.take_in(event, tenants));
     }
 
