@@ -11,4 +11,4 @@ Found by: the tester of the clients
 
 **Test.** `a_commit_that_waits_for_its_name_holds_up_only_later_commits_of_its_group`, and stuck/one-callers-id-stops-a-gateways-healthy-partition. `every_request_leaves_in_order_and_none_is_left_waiting` required one order for each range. It now requires that of each group's and each name's commits, and that nothing waits for no reason.
 
-**Cost.** One look-up in an empty set for each request. Commits that stand aside still count toward their range's queue.
+**Cost.** One look-up in an empty set for each request. Bug 1874 is what this missed.

@@ -1,7 +1,7 @@
 # 1854. A tenant's commit is unknown if a namesake has dropped the receipt for its number
 
 Status: open
-Found by: the fix of 1758
+Found by: the attempt at 1758, of which this is the hardest part
 
 **How it showed.** A backend with the role `write` commits to one group as `worker-1`, with `settled_below`. A bot of that name, limited to another group of that range, gets *unknown* for each number below that. Another name works.
 

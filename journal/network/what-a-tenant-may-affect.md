@@ -23,16 +23,19 @@ The price is that a leader which only readers and tenants' own bots have lost ke
 | Give all such names half of the room | Nothing breaks at once, but one tenant still shuts out another that sends the same form |
 | **Require `since`** | The API's recipe has always asked for it, and the clients send it. `Locate` gives it together with the fence |
 
-## A namesake's numbers (1758, 1854)
+## A namesake's numbers (1758 and 1854, open)
 
-A confined name has a twin, so that a retry finds its receipt after its sender has changed certificates. The twin's numbers count in the whole range, and a receipt has no group. But its digest covers the group, so an equal digest marks this very commit.
+A confined name has a twin, so that a sender which changes certificates keeps its receipts and its order. The twin's numbers count in the whole range, and nothing says in which group each was used.
 
-The first version forgot that a receipt, too, is only told as final once a record keeps its number from running. The test of a retry across the change failed as *unknown*. The twin's receipt now counts as such a record. Its verdict in memory does not, so then the confined name spends that number itself.
+**What was built.** A receipt's digest covers the group, so an equal digest marks this very commit. The twin was given a say only if it had that commit's receipt or verdict, or had dropped the receipt for its number. While no record had a number that the twin had used, the commit was sent again. The script of 1758 held.
 
-Once the twin has dropped a receipt, no bounded record can tell whether it was of this group:
+**Why it was undone.** A tester at once had a refused commit apply (1876). Take a name whose twin has saved number 6, and a confined commit with number 5. If the two are one sender, number 5 may have been refused, and must never run. If they are two, it must run. The store sees the same in both cases, unless it knows whether the twin has used this group.
 
-- A record for each name and group grows with the groups that a backend serves.
-- Sixteen bits of the group in each digest speak only for the receipts that are kept.
-- A filter of groups for each name is full for any backend, which is just the case that matters.
+| A way to know | Why it fails |
+|---|---|
+| A record for each name and group | It grows with the groups that a backend serves: 100 workers and a million groups are six times the names that 1 GiB allows |
+| Sixteen bits of the group in each digest | It speaks only for receipts that are kept, and not for refusals, dropped receipts (1854) or anything that 0.6.0 saved |
+| A filter of groups for each name | It is safe, and would pass the script. But it is full for any backend, which is just the case that matters |
+| The leader remembers the pairs of its own term | It covers only identities with `born` |
 
-So that commit stays *unknown*, since running it could apply a retry twice.
+**What is left to try.** A limited certificate could say that it inherits no names, so that it needs no twin. That is a new kind of grant.

@@ -346,23 +346,10 @@ impl Ledger {
         latest.map(ClientCommits::highest).or_else(|| self.table_of(client).highest(client))
     }
 
-    /// Whether saved records keep the commit with `digest` from running under `id`, through any restart.
-    pub fn has_recorded(&self, id: &Identity, digest: Digest) -> bool {
+    /// Whether saved records keep `id` from running, through any restart.
+    pub fn has_recorded(&self, id: &Identity) -> bool {
         let has = |id: &Identity| self.highest(&id.client) >= Some(id.number);
-        let stops = |twin: Identity| match id.is_confined {
-            true => self.receipt(&twin).is_some_and(|(_, saved)| saved == digest),
-            false => has(&twin),
-        };
-        has(id) || id.twin().is_some_and(stops)
-    }
-
-    /// Whether the commit with `digest` has ended under `id`, or may have been saved and forgotten.
-    pub fn may_have_judged(&self, id: &Identity, digest: Digest) -> bool {
-        let verdict = || self.verdicts.get(&(id.client.clone(), id.number));
-        match self.receipt(id) {
-            Some((_, saved)) => saved == digest,
-            None => verdict().is_some_and(|it| it.digest == digest) || !self.would_remember(id),
-        }
+        has(id) || id.twin().is_some_and(|twin| has(&twin))
     }
 
     /// Whether `id` has a verdict on a commit with another digest.
@@ -441,8 +428,7 @@ impl Ledger {
             Err(CommitError::Invalid(_)) => 3,
         };
         let own = self.outcome_under(id, digest, tenure);
-        let counts = |twin: &Identity| !id.is_confined || self.may_have_judged(twin, digest);
-        let Some(twin) = id.twin().filter(counts) else { return own };
+        let Some(twin) = id.twin() else { return own };
         std::cmp::min_by_key(own, self.outcome_under(&twin, digest, tenure), doubt)
     }
 

@@ -2,7 +2,7 @@
 
 A backend that may write every group commits to one group as `worker-1`, and lets its receipts go. A
 certificate that is limited to another group of that range then sends its own first commit, as `worker-1`.
-That must be saved. With `control` the backend keeps its receipts.
+That must be saved. With `control` the backend has another name.
 """
 
 import itertools
@@ -27,7 +27,8 @@ files = (certs / name for name in ("ca.pem", "write.key", "write.pem"))
 keys = grpc.ssl_channel_credentials(*(it.read_bytes() for it in files))
 with grpc.secure_channel(addr, keys, [("grpc.enable_http_proxy", 0)]) as channel:
     for n in range(1, 4):
-        id = dict(client=b"worker-1", number=n, settled_below=0 if "control" in sys.argv else n)
+        name = b"backend-1" if "control" in sys.argv else b"worker-1"
+        id = dict(client=name, number=n, settled_below=n)
         commit = dict(id=id, group=dict(name=other.encode()), ops=[dict(put=dict(key=b"k"))])
         request = commit_pb2.CommitRequest(commit=commit).SerializeToString()
         channel.unary_unary("/shardroot.v1.Store/Commit")(request, timeout=60)

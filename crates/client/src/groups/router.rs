@@ -128,7 +128,8 @@ impl Router {
         let (is_commit, submitted) = (matches!(job, Job::Commit { .. }), Instant::now());
         let mut state = self.state.lock();
         let held = if is_commit { state.pacing.bytes_held_at(position) } else { 0 };
-        if state.routes.bytes_waiting_at(position) + held
+        let follows = is_commit && state.routes.would_follow(position, name.as_ref());
+        if state.routes.bytes_waiting_at(position, follows) + held
             > self.client.route().fleet.config.queue_bytes
         {
             drop(state);
@@ -151,8 +152,12 @@ impl Router {
             order: 0,
             sent: 0,
         };
+        // A stranger's commit that waits for its name fills no stream, so it must take no group's room.
+        let is_paced = !(follows && routes.serves_strangers);
         match job {
-            Job::Commit { commit, caller, done } if pacing.weigh(position, bytes, submitted) => {
+            Job::Commit { commit, caller, done }
+                if is_paced && pacing.weigh(position, bytes, submitted) =>
+            {
                 let done = self.paced(done, (position, bytes), submitted);
                 let job = Job::Commit { commit, caller, done };
                 let ticket = Ticket { order: routes.next_order(), ..ticket(job) };
@@ -463,12 +468,36 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_strangers_commits_that_wait_for_their_name_take_no_room_from_other_callers() {
+        let (router, (done, failures)) = (router(), std::sync::mpsc::channel());
+        router.state.lock().routes.serves_strangers = true;
+        let commit = |group: &'static str, number: Option<u64>, bytes| {
+            let commit = Commit::new().put(0, "k", vec![0; bytes]).in_group(Group::new(group));
+            let (id, done) = (number.map(|it| Identity::new("api", it)), done.clone());
+            router.commit(
+                Commit { id, ..commit },
+                None,
+                Box::new(move |it, _| drop(done.send(it))),
+            );
+        };
+        commit("lost", Some(1), 1);
+        commit("served", Some(2), 3 << 20);
+        // Pacing makes way for another group.
+        commit("other", None, 1);
+        commit("served", None, 1);
+        assert!(failures.try_recv().is_err());
+        assert_eq!(router.state.lock().pacing.bytes_held_at(Position::of(b"served")), 0);
+        commit("served", Some(3), 1);
+        assert!(failures.try_recv().unwrap().is_err(), "those that stand aside have a bound");
+    }
+
+    #[tokio::test]
     async fn one_ranges_full_queue_takes_no_room_from_another() {
         let router = router();
         assert!(matches!(read_until_shed(&router, "lost"), Error::Overloaded(_)));
         let way = router.state.lock().routes.range_of(Position::of(b"served"));
         router.settle(way, false, Fate::Unanswered(None));
         read_until_shed(&router, "served");
-        assert!(router.state.lock().routes.bytes_waiting_at(Position::of(b"served")) > 2000);
+        assert!(router.state.lock().routes.bytes_waiting_at(Position::of(b"served"), false) > 2000);
     }
 }

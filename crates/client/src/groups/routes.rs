@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 use shardroot_groups::{Position, Positions};
-use shardroot_types::Seq;
+use shardroot_types::{Bytes, Seq};
 
 use super::waiting::{Ticket, Waiting, WayId};
 
@@ -99,9 +99,18 @@ impl<T> Routes<T> {
         }
     }
 
-    /// What the requests hold that wait in the range of `position`.
-    pub fn bytes_waiting_at(&self, position: Position) -> usize {
-        if self.waiting.is_empty() { 0 } else { self.waiting.bytes_in(self.range_of(position)) }
+    /// What the requests hold that wait in the range of `position`. Those that stand aside count only
+    /// for one that [`follows`](Self::would_follow) another too.
+    pub fn bytes_waiting_at(&self, position: Position, follows: bool) -> usize {
+        match self.waiting.is_empty() {
+            true => 0,
+            false => self.waiting.bytes_in(self.range_of(position), follows),
+        }
+    }
+
+    /// Whether a new commit would have to wait for another, wherever that is going.
+    pub fn would_follow(&self, position: Position, name: Option<&Bytes>) -> bool {
+        self.rivals_at(position, name, true).next().is_some()
     }
 
     /// Each range in which requests wait with no way, with each of the `hints` that those have, and
@@ -246,11 +255,20 @@ impl<T> Routes<T> {
         self.rivals_of(ticket).any(|order| order < ticket.order)
     }
 
-    /// The oldest commit that waits under its name, and the oldest of its group that stands aside.
     fn rivals_of(&self, ticket: &Ticket<T>) -> impl Iterator<Item = u64> + use<T> {
-        let named = ticket.name.as_ref().and_then(|name| self.waiting.oldest_named(name));
-        let keeps_order = ticket.is_commit && !self.serves_strangers;
-        named.into_iter().chain(self.waiting.oldest_aside(ticket.position).filter(|_| keeps_order))
+        self.rivals_at(ticket.position, ticket.name.as_ref(), ticket.is_commit)
+    }
+
+    /// The oldest commit that waits under `name`, and the oldest that stands aside at `position`.
+    fn rivals_at(
+        &self,
+        position: Position,
+        name: Option<&Bytes>,
+        is_commit: bool,
+    ) -> impl Iterator<Item = u64> + use<T> {
+        let named = name.and_then(|name| self.waiting.oldest_named(name));
+        let keeps_order = is_commit && !self.serves_strangers;
+        named.into_iter().chain(self.waiting.oldest_aside(position).filter(|_| keeps_order))
     }
 
     fn send(&mut self, mut ticket: Ticket<T>, id: WayId) {

@@ -49,6 +49,8 @@ struct Queue {
     /// With them.
     count: usize,
     bytes: usize,
+    /// Their share of that.
+    bytes_aside: usize,
 }
 
 impl<T> Waiting<T> {
@@ -69,8 +71,9 @@ impl<T> Waiting<T> {
         self.by_order.is_empty()
     }
 
-    pub fn bytes_in(&self, range: WayId) -> usize {
-        self.queues.get(&range).map_or(0, |it| it.bytes)
+    /// What the requests of `range` hold, `with` those that stand aside or without.
+    pub fn bytes_in(&self, range: WayId, with: bool) -> usize {
+        self.queues.get(&range).map_or(0, |it| it.bytes - if with { 0 } else { it.bytes_aside })
     }
 
     pub fn oldest(&self) -> Option<&Ticket<T>> {
@@ -94,14 +97,19 @@ impl<T> Waiting<T> {
     pub fn stand_aside(&mut self, order: u64) {
         let (ticket, range) = &self.by_order[&order];
         self.aside.insert((ticket.position.0, order));
-        self.queues.get_mut(range).expect("it is in a queue").orders.remove(&order);
+        let queue = self.queues.get_mut(range).expect("it is in a queue");
+        queue.orders.remove(&order);
+        queue.bytes_aside += ticket.bytes;
     }
 
     /// Gives it its place in its queue again, and says whose that is.
     pub fn recall(&mut self, order: u64) -> WayId {
         let (ticket, range) = &self.by_order[&order];
-        self.aside.remove(&(ticket.position.0, order));
-        self.queues.get_mut(range).expect("it is in a queue").orders.insert(order);
+        if self.aside.remove(&(ticket.position.0, order)) {
+            let queue = self.queues.get_mut(range).expect("it is in a queue");
+            queue.orders.insert(order);
+            queue.bytes_aside -= ticket.bytes;
+        }
         *range
     }
 
@@ -129,7 +137,9 @@ impl<T> Waiting<T> {
         self.by_position.remove(&(ticket.position.0, order));
         let queue = self.queues.get_mut(&range).expect("it is in a queue");
         queue.orders.remove(&order);
-        self.aside.remove(&(ticket.position.0, order));
+        if self.aside.remove(&(ticket.position.0, order)) {
+            queue.bytes_aside -= ticket.bytes;
+        }
         (queue.count, queue.bytes) = (queue.count - 1, queue.bytes - ticket.bytes);
         if queue.count == 0 {
             self.queues.remove(&range);

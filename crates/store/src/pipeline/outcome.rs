@@ -59,7 +59,7 @@ fn proven(ledger: &Ledger, reply: &Reply, outcome: Outcome) -> Outcome {
         Err(Unknown(..) | Refused(Cause::Moved, _)) => return outcome,
         Err(error @ Invalid(_)) if *error == reused(id) => return outcome,
         Err(_) if id.may_have_posted => POSTED,
-        _ if reply.unborn().is_some_and(|id| !ledger.has_recorded(id, reply.digest)) => UNRECORDED,
+        _ if reply.unborn().is_some_and(|id| !ledger.has_recorded(id)) => UNRECORDED,
         _ => return outcome,
     };
     Err(doubted(outcome, doubt))

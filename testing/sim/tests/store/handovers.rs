@@ -220,42 +220,17 @@ fn random_retries_get_their_first_receipts_through_many_moves_and_power_losses()
 }
 
 #[test]
-fn a_confined_name_shares_no_numbers_with_its_twin_but_finds_its_own_commits_there() {
-    let mut node = node();
+fn a_commit_that_was_passed_does_not_run_once_its_sender_is_confined() {
+    let node = node();
     let route = (1, renew(&node.store));
-    let confined = |mut commit: Commit| {
-        commit.id.as_mut().unwrap().is_confined = true;
-        commit
-    };
-    let of_tenant = |number: u64| {
-        let mut commit = add(number, route);
-        let digest = (100 + number).to_le_bytes();
-        commit.id.as_mut().unwrap().scope = Some(Scope { copy: 1, digest, group: [7; 8] });
-        commit
-    };
-    let failing = |commit: Commit| commit.when(1, "n", Expect::Absent);
-    node.store.commit(add(1, route)).unwrap();
-    node.store.commit(add(3, route)).unwrap();
-    let saved = node.store.commit(of_tenant(4)).unwrap();
-    node.store.commit(failing(of_tenant(5))).unwrap_err();
-    // No record has this number yet.
-    node.store.commit(failing(add(9, route))).unwrap_err();
-
-    // Used, skipped and used in other groups.
-    for number in 1..=3 {
-        node.store.commit(confined(of_tenant(number))).unwrap();
+    let saved = node.store.commit(add(6, route)).unwrap();
+    for is_confined in [false, true] {
+        let [old, new] = [5, 6].map(|number| {
+            let mut commit = add(number, route);
+            commit.id.as_mut().unwrap().is_confined = is_confined;
+            node.store.commit(commit)
+        });
+        assert!(matches!(old, Err(CommitError::Refused(Cause::Superseded, _))), "{old:?}");
+        assert_eq!(new.unwrap(), saved);
     }
-    assert_eq!(node.store.commit(confined(of_tenant(4))).unwrap(), saved);
-    let decided = |store: &Store, commit: Commit| {
-        let attempts = (0..3).map(|_| store.commit(commit.clone()));
-        attempts.into_iter().find(|it| !matches!(it, Err(CommitError::Unknown(..)))).unwrap()
-    };
-    let repeat = decided(&node.store, confined(of_tenant(5)));
-    assert!(matches!(repeat, Err(CommitError::Conflict(_))), "{repeat:?}");
-    lose_power(&mut node);
-    decided(&node.store, confined(of_tenant(5))).unwrap_err();
-
-    node.store.commit(failing(add(20, route))).unwrap_err();
-    decided(&node.store, confined(of_tenant(15))).unwrap();
-    assert_eq!(node.store.get(1, b"n").unwrap().unwrap().value, "7");
 }

@@ -153,7 +153,7 @@ fn a_dead_ranges_requests_are_not_handled_again_while_others_go_on() {
         routes.settle(id, true, Fate::Ran(ticket.sent));
     }
     assert_eq!(routes.waiting.joins, READS);
-    assert_eq!([5, 15].map(|it| routes.bytes_waiting_at(Position(it))), [READS, 0]);
+    assert_eq!([5, 15].map(|it| routes.bytes_waiting_at(Position(it), false)), [READS, 0]);
     routes.learn([way(3, 0..10)]);
     sent(&mut routes, &["r3"; READS].join(" "));
 }

@@ -1,7 +1,5 @@
 //! Judges commits, one at a time, against all that were ordered before them.
 
-mod twin;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -201,62 +199,59 @@ impl<'a> Round<'a> {
             || id.is_some_and(|id| {
                 pending.reply.finds_out && !self.sequencer.is_open(id, pending.reply.digest)
             });
-        let Ok(twin) = id.map_or(Ok(None), |id| self.twin_of(id, pending.reply.digest)) else {
-            pending.reply.turn_away(Cause::Fenced, UNSETTLED);
-            return None;
-        };
+        let twin = id.and_then(Identity::twin);
         let is_repeat = pending.reply.finds_out
             || twin.iter().chain(id).any(|id| self.sequencer.used.is_owed(&id.client));
-        let verdict =
-            match id.and_then(|id| self.recognize_either(id, twin.as_ref(), &pending.reply)) {
-                Some(verdict) => verdict,
-                // It uses up no number.
-                None if pending.reply.flaw.is_some() => {
-                    let error = outcome::flawed(&pending.reply);
-                    pending.reply.send(Err(error));
-                    return None;
-                }
-                None if id.is_some_and(|id| self.is_a_name_too_many(id)) => {
-                    Verdict::Failed(CommitError::Unknown(Cause::Forgotten, TOO_MANY_NAMES.into()))
-                }
-                // It has lost its tenure with its request, so its range may have left unnoticed.
-                None if pending.request.is_none() && pending.reply.receipt_moves() => {
-                    pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
-                    return None;
-                }
-                None => {
-                    let held = self.check_tenures(pending.request.as_ref(), reach);
-                    let applied = held.and_then(|()| match is_only_looked_up {
-                        // It spends its number all the same: another attempt may be on its way.
-                        true => Ok(Verdict::Retry),
-                        false => self.apply(pending.request.as_mut(), &pending.reply, reach),
-                    });
-                    let verdict = match applied {
-                        Ok(verdict) => verdict,
-                        // That lasts through any restart, and uses up no number.
-                        Err(Stop::Failed(moved @ CommitError::Refused(Cause::Moved, _))) => {
-                            self.verdicts.push((pending.reply, Verdict::Failed(moved)));
-                            return None;
-                        }
-                        Err(Stop::Failed(error)) => Verdict::Failed(error),
-                        Err(Stop::Cold) => return Some(pending),
-                        Err(Stop::Crowded) => {
-                            self.end = Some(End::Crowded);
-                            return Some(pending);
-                        }
-                        Err(Stop::Skips) => {
-                            self.end = Some(End::Skips);
-                            return Some(pending);
-                        }
-                        Err(Stop::Early) => {
-                            pending.reply.turn_away(Cause::Fenced, UNSETTLED);
-                            return None;
-                        }
-                    };
-                    id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
-                    verdict
-                }
-            };
+        let mut recognize = |id: &Identity| self.recognize(id, pending.reply.digest);
+        let verdict = match id.and_then(|id| recognize(id).or_else(|| recognize(twin.as_ref()?))) {
+            Some(verdict) => verdict,
+            // It uses up no number.
+            None if pending.reply.flaw.is_some() => {
+                let error = outcome::flawed(&pending.reply);
+                pending.reply.send(Err(error));
+                return None;
+            }
+            None if id.is_some_and(|id| self.is_a_name_too_many(id)) => {
+                Verdict::Failed(CommitError::Unknown(Cause::Forgotten, TOO_MANY_NAMES.into()))
+            }
+            // It has lost its tenure with its request, so its range may have left unnoticed.
+            None if pending.request.is_none() && pending.reply.receipt_moves() => {
+                pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
+                return None;
+            }
+            None => {
+                let held = self.check_tenures(pending.request.as_ref(), reach);
+                let applied = held.and_then(|()| match is_only_looked_up {
+                    // It spends its number all the same: another attempt may be on its way.
+                    true => Ok(Verdict::Retry),
+                    false => self.apply(pending.request.as_mut(), &pending.reply, reach),
+                });
+                let verdict = match applied {
+                    Ok(verdict) => verdict,
+                    // That lasts through any restart, and uses up no number.
+                    Err(Stop::Failed(moved @ CommitError::Refused(Cause::Moved, _))) => {
+                        self.verdicts.push((pending.reply, Verdict::Failed(moved)));
+                        return None;
+                    }
+                    Err(Stop::Failed(error)) => Verdict::Failed(error),
+                    Err(Stop::Cold) => return Some(pending),
+                    Err(Stop::Crowded) => {
+                        self.end = Some(End::Crowded);
+                        return Some(pending);
+                    }
+                    Err(Stop::Skips) => {
+                        self.end = Some(End::Skips);
+                        return Some(pending);
+                    }
+                    Err(Stop::Early) => {
+                        pending.reply.turn_away(Cause::Fenced, UNSETTLED);
+                        return None;
+                    }
+                };
+                id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
+                verdict
+            }
+        };
         if is_repeat && matches!(verdict, Verdict::Retry) {
             self.ask_for_record(&pending.reply);
         }
@@ -276,7 +271,7 @@ impl<'a> Round<'a> {
     fn ask_for_record(&mut self, reply: &Reply) {
         let Some(id) = reply.unborn() else { return };
         let ledger = self.pipeline.shared.ledger.lock();
-        if !ledger.has_recorded(id, reply.digest) && !ledger.has_judged_another(id, reply.digest) {
+        if !ledger.has_recorded(id) && !ledger.has_judged_another(id, reply.digest) {
             id.twin().iter().chain([id]).for_each(|id| self.sequencer.used.ask(&id.client));
         }
     }
@@ -321,7 +316,7 @@ impl<'a> Round<'a> {
             if id.number > last.number || self.sequencer.is_open(id, digest) {
                 return None;
             }
-            self.sequencer.note_retry(id, || ledger.lock().has_recorded(id, digest));
+            self.sequencer.note_retry(id, || ledger.lock().has_recorded(id));
             return Some(Verdict::Retry);
         }
         let ledger = ledger.lock();
