@@ -74,6 +74,19 @@ The time is known only when the commit is ordered, and an append takes no blanks
 Keys must outlive `erase`, and must not outlive `erase` and `load` (bug 1726). Only `load` knows the moment, as its dump's `seq`.
 A mark that turns later records into errors would do for one restore, and be wrong after two. To end all keys would apply earlier commits twice. So a node deletes just the later ones.
 
+## What those three cost
+
+CPU time for each append through a gateway to a lone node, in µs, with 32 callers. These are the medians of three runs of release builds, on four cores of a shared machine. The newer build has other fixes too.
+
+| Commit | Gateway, 0.6.0 | Now | Node, 0.6.0 | Now |
+|---|---|---|---|---|
+| 100 bytes | 38 | 44 | 56 | 55 |
+| With a key | 49 | 51 | 78 | 80 |
+| 64 KiB, with a key | 222 | 197 | 518 | 527 |
+| 100 bytes and a letter | 48 | 56 | 141 | 176 |
+
+Runs of one build differed by up to a third, so only the last row shows anything: a lone node's letter has a stub. Keyed letters varied too much to give.
+
 ## Checks
 
 - `groups-sim`'s `keyed` runs the real rules on a real store, for two gateways in all 416 orders. Each step is answered, lost or refused, while a third party changes the condition twice. With the conflict's record left out, it fails.

@@ -1,6 +1,7 @@
 """`Idempotency-Key`, through two real gateways."""
 
 import json
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -42,6 +43,12 @@ def command(pool, *args):
 
 def keys(pool, group):
     return [it["key"] for it in command(pool, "dump", "--group", group) if "key" in it]
+
+
+def stop(gateway):
+    """Its threads run on until one has taken the signal, so this waits for that."""
+    gateway.process.send_signal(signal.SIGSTOP)
+    os.waitpid(gateway.process.pid, os.WUNTRACED)
 
 
 def verdict(answer):
@@ -88,7 +95,7 @@ def test_concurrent_attempts_apply_once_and_show_no_record(pool, group, apply):
 def test_a_conflict_shuts_out_an_attempt_that_is_still_on_its_way(pool, group, apply):
     guarded, paused = {"if": [{**DOOR, "absent": False}]}, pool.gateways[1]
     body = json.dumps({"group": group, "ops": POST, **guarded})
-    paused.process.send_signal(signal.SIGSTOP)
+    stop(paused)
     try:
         early = paused.open("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "k"})
         told = verdict(apply(POST, "k", **guarded))
@@ -111,7 +118,7 @@ def test_a_gateway_that_has_stood_still_sends_on_no_try_that_has_waited(pool, gr
     paused, body = pool.gateways[1], json.dumps({"group": group, "ops": POST})
     accepted = paused.open("GET", "/livez", None, {})
     accepted.getresponse().read()
-    paused.process.send_signal(signal.SIGSTOP)
+    stop(paused)
     try:
         accepted.request("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "a"})
         waiting = paused.open("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "b"})
