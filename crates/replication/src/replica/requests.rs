@@ -149,6 +149,9 @@ impl Replica {
             }
             return done_if(true);
         }
+        // With a member and the catalogue gone, only the word that they are off gives a leader its lease.
+        let lacks_the_word =
+            |leader: &Leader| !leader.is_serving() && !node.has_lease() && !guards.awaits_leases;
         // A survivor may know of a later era, from a recovery that was never finished.
         if errand.begun && !node.is_left_behind() {
             if !guards.awaits_leases {
@@ -161,7 +164,10 @@ impl Replica {
             }
             return done_if(self.standing().is_serving());
         } else if let Some(leader) = self.standing().leading_member()
-            && self.leader.as_ref().is_none_or(|it| it.missed(node).is_none())
+            && self
+                .leader
+                .as_ref()
+                .is_none_or(|it| it.missed(node).is_none() && !lacks_the_word(it))
         {
             return Err(Refusal::Invalid(format!(
                 "nothing to force: {leader} leads the partition"

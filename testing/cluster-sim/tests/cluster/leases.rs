@@ -207,3 +207,13 @@ fn two_voters_that_wake_together_give_each_other_no_lease_but_one_that_ran_does(
         assert_eq!(old.iter().any(|&node| leads(&cluster, node)), !are_both_paused);
     }
 }
+
+#[test]
+fn a_leader_that_can_get_no_lease_can_be_forced_on() {
+    let (mut cluster, old, away) = split(11);
+    cluster.kill(away);
+    cluster.run_for(LEASE_WAIT);
+    assert!(!old.iter().any(|&node| leads(&cluster, node)));
+    assert!(old.iter().any(|&node| cluster.request(node, crate::FORCE).is_ok()));
+    assert!(old.iter().any(|&node| leads(&cluster, node)));
+}

@@ -364,14 +364,16 @@ impl Trial {
         let mut nodes = Vec::from_iter(self.nodes());
         self.rng.shuffle(&mut nodes);
         // A command explains the loss by the first node that does not say that it was replaced.
+        let mut refusals = Vec::new();
         let kept = nodes.into_iter().find(|&node| {
             let answer = self.cluster.request(node, KEEP).map_err(|it| it.to_string());
             let status = self.cluster.nodes[node].status().filter(|it| !it.members.is_empty());
             let is_unfit = answer.as_ref().is_err_and(|it| it.contains("does not hold"));
             assert!(status.is_none_or(|it| it.is_replaced || !is_unfit), "seed {}", self.seed);
-            answer.is_ok()
+            answer.map_err(|why| refusals.push((node, why))).is_ok()
         });
-        let (seed, kept) = (self.seed, kept.expect("some node can be kept"));
+        let seed = self.seed;
+        let kept = kept.unwrap_or_else(|| panic!("seed {seed}: none can be kept: {refusals:#?}"));
         self.spread_news();
         let side = side_of(&self.cluster, kept);
         self.cluster.catalogue.iter_mut().for_each(|catalogue| catalogue.is_down = false);
