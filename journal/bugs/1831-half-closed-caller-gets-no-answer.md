@@ -7,7 +7,7 @@ Found by: a public report about HTTP, tried here
 
 **Cause.** The HTTP library takes the end of input for a caller that has gone, unless it is told otherwise.
 
-**Fix.** It is told otherwise. It then no longer looks at a socket while it waits for an answer, so the connection's own tick does: it ends at a reset, and at a half-close after 5 s if connections are short.
+**Fix.** It is told otherwise. It then no longer looks at a socket while it waits for an answer, so the connection does that itself: it ends at a reset, and at a half-close if connections are short (bug 1878).
 
 **Test.** `test_a_caller_that_shuts_its_sending_side_is_answered`, `test_a_quiet_feed_ends_when_its_connection_is_reset`, and promise/half-closed-caller-gets-no-answer.
 

@@ -43,6 +43,16 @@ def test_a_caller_that_shuts_its_sending_side_is_answered(plain):
             assert rest_of(raw).startswith(b"HTTP/1.1 200")
 
 
+def test_callers_that_have_given_up_keep_no_other_out(processes, node):
+    gateway, body = Gateway(processes, node.addr, "--memory=16MiB"), json.dumps(PUT).encode()
+    eventually(lambda: gateway.apply(PUT)[0] == 200)
+    node.stop()
+    # It has about 85 seats.
+    for _ in range(200):
+        gateway.dial(head(len(body)) + body).close()
+        assert gateway.metric("connections") < 80
+
+
 def test_a_quiet_feed_ends_when_its_connection_is_reset(plain):
     eventually(lambda: plain.apply(PUT)[0] == 200)
     with plain.dial(b"GET /v1/watch?from=0 HTTP/1.1\r\nHost: localhost\r\n\r\n") as raw:

@@ -4,6 +4,7 @@
 //! note the state, and the connection looks at it once a second.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
@@ -149,6 +150,19 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(
         let paced = TokioIo::new(Paced(&stream, pace.clone()));
         let mut connection = pin!(http.serve_connection(paced, respond));
         let (mut tick, mut is_stopping) = (pin!(sleep(TICK)), false);
+        // The library does not look at the socket while an answer is due.
+        let mut is_deserted = pin!(poll_fn(|context| {
+            let is_due = matches!(pace.lock().state, State::Taken | State::Answering);
+            let mut stream = stream.lock();
+            let closed = match is_due && socket(&mut stream).poll_read_ready(context).is_ready() {
+                true => departure(socket(&mut stream)),
+                false => Ready::EMPTY,
+            };
+            match closed.is_write_closed() || closed.is_read_closed() && gateway.is_crowded() {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            }
+        }));
         loop {
             tokio::select! {
                 biased;
@@ -156,25 +170,19 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(
                     Err(_) if is_unchunked.load(Relaxed) => return,
                     _ => break None,
                 },
+                () = &mut is_deserted => return,
                 () = &mut tick => tick.set(sleep(TICK)),
             }
             if !is_stopping && gateway.stopping.is_cancelled() {
                 is_stopping = true;
                 connection.as_mut().graceful_shutdown();
             }
-            let (has_left, is_crowded) =
-                (departure(socket(&mut stream.lock())), gateway.is_crowded());
             let mut pace = pace.lock();
-            if let Some(state) = pace.overdue_after_tick(is_crowded) {
+            if let Some(state) = pace.overdue_after_tick(gateway.is_crowded()) {
                 if state != State::Idle {
                     gateway.metrics.cut_off.inc();
                 }
                 break Some(state);
-            }
-            if has_left.is_write_closed()
-                || has_left.is_read_closed() && is_crowded && pace.lasted > IDLE_IN_A_CROWD
-            {
-                return;
             }
             if is_stopping && gateway.drained.is_cancelled() {
                 break Some(pace.unread.map_or(pace.state, |_| State::Answering));
@@ -203,7 +211,7 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(
 }
 
 /// Which sides of `socket` are known to be closed. A caller that has gone looks like one that has only
-/// shut its sending side, until a write or a keep-alive is refused.
+/// shut its sending side, until a write or a keep-alive is refused. In a crowd, both must go.
 fn departure(socket: &TcpStream) -> Ready {
     let known = socket.ready(Interest::READABLE | Interest::WRITABLE).now_or_never();
     known.and_then(Result::ok).unwrap_or(Ready::EMPTY)
