@@ -35,7 +35,9 @@ pub fn doubt(folder: &Path, store: &Path) -> Option<String> {
         "is on the store's own file system, and would be lost with it"
     } else if own == volume("/".as_ref()) {
         "is on the root file system"
-    } else if let Some(point) = absent_volumes().find(|point| real.starts_with(point)) {
+    } else if let Some(point) =
+        absent_volumes().find(|it| real.starts_with(it) && own == volume(it))
+    {
         return Some(format!("{} is a mount point, and nothing is mounted there", point.display()));
     } else if given != folder && real.parent().is_some_and(|it| own == volume(it)) && is_bare() {
         "is empty, as a mount point is"

@@ -10,7 +10,7 @@
 //! 3. So are *invalid*, which may depend on what the group has, and a legal hold's refusal. No other attempt
 //!    is called refused, since that would take the same record, and end the key's use.
 //! 4. No attempt outlives the record: see [`TRY_LASTS`].
-//! 5. A record goes when its commit is [taken back](TakeBack). Its letters have [stubs](crate::post).
+//! 5. A record goes when its commit is [taken back](TakeBack). Its letters have stubs.
 
 use std::time::Duration;
 
