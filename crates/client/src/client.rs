@@ -134,7 +134,7 @@ impl Client {
         self.submit_located(commit, |outcome, _| done(outcome));
     }
 
-    /// Waits until the queue has room for a commit. A full queue turns commits away as overloaded.
+    /// Waits until the queue has room for a commit, of any group. A full queue turns commits away as overloaded.
     ///
     /// Under a lasting overload the queue shrinks, so that waits stay short. A client that has called
     /// this is a bulk loader, and keeps all of [`Config::queue_bytes`] from then on. Its requests run
@@ -142,6 +142,7 @@ impl Client {
     pub async fn ready(&self) {
         self.routing.note_loader();
         self.commits().ready().await;
+        self.ready_for_groups().await;
     }
 
     /// Answers `reads` at one root, which holds every commit that was saved before this call. They

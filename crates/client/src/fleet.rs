@@ -15,6 +15,7 @@ use crate::connections::Connections;
 use crate::feed_lines::FeedLines;
 use crate::known::{Kin, Known};
 use crate::members::Followed;
+use crate::turnstile::Turnstile;
 use crate::unnamed::Unnamed;
 use crate::{Config, Error, Result};
 
@@ -36,6 +37,7 @@ pub(crate) struct Fleet {
     pub known: Arc<Known>,
     pub unnamed: Arc<Unnamed>,
     pub feed_lines: FeedLines,
+    pub snapshots: Turnstile,
     /// See [`Client::take_over`](crate::Client::take_over).
     pub task: OnceLock<u64>,
     pub followed: Followed,
@@ -90,6 +92,7 @@ impl Fleet {
             known,
             unnamed,
             feed_lines,
+            snapshots: Turnstile::new(),
             task,
             followed,
             connections,

@@ -52,6 +52,7 @@ mod compact;
 mod erase;
 mod inspect;
 mod transact;
+mod turnstile;
 
 pub mod hosted;
 

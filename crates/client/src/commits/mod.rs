@@ -18,7 +18,6 @@ mod prepared;
 mod tests;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shardroot_wire::{EncodedBatch, EncodedCommit, Task, parse_root, pb};
@@ -163,11 +162,12 @@ impl Lane<Commits> {
         done: impl FnOnce(Result<Receipt, Unsaved>) + Send + 'static,
     ) {
         let foreign = commit.commit.id.is_some();
-        if !self.has_room() {
+        if !self.has_room() && !commit.has_room {
             let error = unsaved(foreign, Cause::Overloaded, TOO_FAST.into());
             return done(Err(Unsaved { identity: commit.identity(), ..error.into() }));
         }
-        let Prepared { commit, cost, began, is_routed, is_empty, may_be_void, bare_under } = commit;
+        let Prepared { commit, cost, began, is_routed, is_empty, may_be_void, bare_under, .. } =
+            commit;
         let (is_hollow, sent_under, done) = (false, (0, 0), Box::new(done));
         let request = Request {
             commit,
@@ -242,7 +242,8 @@ impl Traffic for Commits {
     }
 
     fn new_batch(route: &Route, node: &Node) -> EncodedBatch {
-        let (fence, waits) = (Some(node.info.fence), route.is_loader.load(Relaxed));
+        // The router paces a heavy group itself, and only it can tell a flood from a fixed number in flight.
+        let (fence, waits) = (Some(node.info.fence), true);
         let head = pb::CommitBatch { header: route.header(), commits: Vec::new(), fence, waits };
         EncodedBatch { head, commits: Vec::new() }
     }

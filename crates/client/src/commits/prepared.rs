@@ -17,6 +17,8 @@ pub(crate) struct Prepared {
     pub cost: usize,
     pub began: Instant,
     pub is_routed: bool,
+    /// A loader's router has given it room, so no queue turns it away.
+    pub has_room: bool,
     pub(super) is_empty: bool,
     pub(super) may_be_void: bool,
     pub(super) bare_under: Option<u64>,
@@ -45,6 +47,7 @@ impl Prepared {
             cost: cost.max(length),
             began: Instant::now(),
             is_routed: false,
+            has_room: false,
             is_empty: parts == 1,
             may_be_void,
         })

@@ -227,16 +227,21 @@ impl Nodes {
             let first = chunks.message().await?.and_then(|first| first.sight);
             Ok((first.ok_or(Error::Unavailable("the snapshot ended".into()))?, chunks))
         };
-        let (sight, chunks) = route.stream(true, open).await?;
+        let (opened, turn) =
+            route.fleet.snapshots.open(route.partition, route.stream(true, open)).await;
+        let (sight, chunks) = opened?;
         let first = self.deeds(route.partition, sight);
         if let Ok(Answer::Deeds { seq, deeds, .. }) = &first {
             route.seen.saw(*seq);
             let positions = deeds.iter().map(|it| it.positions.clone());
             self.client.router().note_fed(route.partition, positions);
         }
-        let rest = chunks.map(|chunk| match chunk? {
-            pb::SnapshotChunk { last: true, .. } => Ok(Answer::Dumped),
-            chunk => Ok(Answer::Entries(repeated(chunk.lanes))),
+        let rest = chunks.map(move |chunk| {
+            let _held = &turn;
+            match chunk? {
+                pb::SnapshotChunk { last: true, .. } => Ok(Answer::Dumped),
+                chunk => Ok(Answer::Entries(repeated(chunk.lanes))),
+            }
         });
         // The feed starts a dump again if that ends early.
         let rest =

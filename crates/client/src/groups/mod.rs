@@ -207,6 +207,10 @@ impl Client {
         }
     }
 
+    pub(crate) async fn ready_for_groups(&self) {
+        self.router().loaded.ready().await;
+    }
+
     fn router(&self) -> &Arc<Router> {
         let Routing { router, is_loader, .. } = &*self.routing;
         // Its own client has no router, so that neither keeps the other alive.

@@ -1,4 +1,4 @@
-//! Keeps a group's commits back for a moment once a node has refused one as over its share.
+//! Keeps a group's commits back for a moment once a node has refused one as overloaded.
 //!
 //! A refusal costs a node's network thread as much as a commit does. So a flood that went on would
 //! keep the stream full, and the other groups on it waiting.

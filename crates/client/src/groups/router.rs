@@ -19,7 +19,7 @@ use super::seeker::{self, Knowledge};
 use super::waiting::{Ticket, WayId};
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::identity::{Home, finding_out};
-use crate::lane::{TOO_FAST, stranded};
+use crate::lane::{Load, TOO_FAST, stranded};
 use crate::reads::Query;
 use crate::{
     Bytes, Cause, Client, Commit, CommitError, Error, Group, Identity, Read, Reads, Receipt,
@@ -46,6 +46,8 @@ pub(super) struct Request {
 pub(super) struct Router {
     pub client: Client,
     is_loader: Arc<AtomicBool>,
+    /// A loader's commits, wherever they are. It cannot say which partition its next is for.
+    pub loaded: Arc<Load>,
     pub state: Mutex<State>,
     /// Tells the seeker that other requests may be waiting.
     pub stir: Notify,
@@ -55,6 +57,11 @@ pub(super) struct State {
     pub routes: Routes<Request>,
     pub knowledge: Knowledge,
     pub is_seeking: bool,
+    /// When a loader's commit last ran.
+    advanced: Option<Instant>,
+    /// The same, as of when one last came back or waited for others to. No timeout counts from before
+    /// this, since a lane's queue may be longer than that.
+    pub counts_from: Option<Instant>,
     restraint: Restraint,
     pacing: Pacing<Request>,
     /// By partition. Whoever has taken them is sending, and the others leave that to it.
@@ -63,10 +70,20 @@ pub(super) struct State {
 
 impl Router {
     pub fn new(client: Client, is_loader: Arc<AtomicBool>) -> Arc<Self> {
-        let (knowledge, is_seeking, restraint) = Default::default();
+        let (knowledge, is_seeking, restraint, advanced, counts_from) = Default::default();
         let (routes, pacing, clients) = (Routes::new(), Pacing::new(), Some(HashMap::new()));
-        let state = Mutex::new(State { routes, knowledge, is_seeking, restraint, pacing, clients });
-        Arc::new(Self { client, is_loader, state, stir: Notify::new() })
+        let state = Mutex::new(State {
+            routes,
+            knowledge,
+            is_seeking,
+            advanced,
+            counts_from,
+            restraint,
+            pacing,
+            clients,
+        });
+        let loaded = Arc::new(Load::new(client.route().clone(), 1));
+        Arc::new(Self { client, is_loader, loaded, state, stir: Notify::new() })
     }
 
     pub fn commit(
@@ -97,11 +114,12 @@ impl Router {
         }
         match (home.and_then(|home| Ok((Prepared::new(commit)?, home))), pinned) {
             (Err(error), _) => done(Err(error.into()), None),
-            (Ok((commit, home)), None) => {
+            (Ok((mut commit, home)), None) => {
                 let done = match home {
                     Some(home) => self.doubting_other_clusters(home, done),
                     None => done,
                 };
+                let done = self.count_if_loaded(&mut commit, done);
                 self.submit(Job::Commit { commit, caller, done }, position, name)
             }
             (Ok(sent), Some(way)) => self.look_up(sent, way, caller, done),
@@ -122,6 +140,19 @@ impl Router {
         Ok(Position::of(&group.name))
     }
 
+    fn count_if_loaded(&self, commit: &mut Prepared, done: Committed) -> Committed {
+        if !self.is_loader.load(Relaxed) {
+            return done;
+        }
+        let (loaded, cost) = (self.loaded.clone(), commit.cost + OVERHEAD);
+        commit.has_room = loaded.has_room();
+        loaded.add(cost);
+        Box::new(move |outcome, partition| {
+            loaded.remove(cost);
+            done(outcome, partition)
+        })
+    }
+
     fn submit(self: &Arc<Self>, job: Job, position: Position, name: Option<Bytes>) {
         let (Job::Commit { commit: Prepared { cost: bytes, .. }, .. }
         | Job::Read { query: Query { cost: bytes, .. }, .. }) = job;
@@ -129,8 +160,10 @@ impl Router {
         let mut state = self.state.lock();
         let held = if is_commit { state.pacing.bytes_held_at(position) } else { 0 };
         let follows = is_commit && state.routes.would_follow(position, name.as_ref());
-        if state.routes.bytes_waiting_at(position, follows) + held
-            > self.client.route().fleet.config.queue_bytes
+        let has_room = matches!(job, Job::Commit { commit: Prepared { has_room: true, .. }, .. });
+        if !has_room
+            && state.routes.bytes_waiting_at(position, follows) + held
+                > self.client.route().fleet.config.queue_bytes
         {
             drop(state);
             return job.fail(Cause::Overloaded, Error::too_fast());
@@ -378,6 +411,14 @@ impl Router {
 
     fn settle(self: &Arc<Self>, way: WayId, was_commit: bool, fate: Fate<Request>) {
         let mut state = self.state.lock();
+        if was_commit && self.is_loader.load(Relaxed) {
+            if matches!(fate, Fate::Ran(_)) {
+                state.advanced = Some(Instant::now());
+            }
+            if matches!(fate, Fate::Moved(_) | Fate::Superseded(_)) || state.routes.is_draining() {
+                state.counts_from = state.advanced;
+            }
+        }
         state.routes.settle(way, was_commit, fate);
         self.flush(state);
     }
@@ -465,6 +506,35 @@ mod tests {
         router.commit(commit, None, Box::new(|_, _| ()));
         assert!(router.state.lock().routes.waiting.is_empty());
         assert!(matches!(shed, Error::Overloaded(_)), "{shed:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_loaders_commit_that_comes_back_has_a_timeout_from_when_its_queue_last_moved() {
+        let (router, (done, ended)) = (router(), std::sync::mpsc::channel());
+        let quarter = router.client.route().fleet.config.timeout / 4;
+        router.is_loader.store(true, Relaxed);
+        // This test does the sending.
+        router.state.lock().clients = None;
+        let [first, second, third] = [(); 3].map(|()| {
+            let (commit, done) = (Commit::new().put(0, "k", "v"), done.clone());
+            let done = Box::new(move |_, _| done.send(()).unwrap());
+            router.commit(commit.in_group(Group::new("served")), None, done);
+            let Some(Out::Send(ticket, way, _)) = router.state.lock().routes.out.pop_front() else {
+                panic!("it has a way")
+            };
+            (ticket, way)
+        });
+        // The third is answered first, so that the second waits for the first too.
+        tokio::time::sleep(3 * quarter).await;
+        router.settle(third.1, true, Fate::Ran(0));
+        tokio::time::sleep(2 * quarter).await;
+        router.settle(second.1, true, Fate::Moved(second.0));
+        tokio::time::sleep(quarter).await;
+        router.settle(first.1, true, Fate::Ran(0));
+        tokio::time::sleep(3 * quarter).await;
+        assert!(ended.try_recv().is_err());
+        tokio::time::sleep(2 * quarter).await;
+        assert!(ended.try_recv().is_ok());
     }
 
     #[tokio::test]

@@ -189,6 +189,11 @@ impl<T> Routes<T> {
         self.release(changed);
     }
 
+    /// Whether a way that has ended has a commit undecided, for which others may have to wait.
+    pub fn is_draining(&self) -> bool {
+        !self.retired.is_empty()
+    }
+
     /// Removes the oldest requests that wait, for as long as `test` holds of them.
     pub fn give_up_while(&mut self, test: impl Fn(&Ticket<T>) -> bool) -> Vec<Ticket<T>> {
         let (mut gone, mut changed) = (Vec::new(), Vec::new());

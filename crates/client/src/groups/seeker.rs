@@ -174,9 +174,11 @@ impl Seeker {
     fn wanted(&mut self) -> Option<BTreeMap<Source, Duration>> {
         let (now, timeout) = (Instant::now(), self.router.client.route().fleet.config.timeout);
         let was_asked = |it| self.answered.contains_key(&Source::Partition(it));
-        self.fail(|State { routes, knowledge, .. }| {
-            let late =
-                routes.give_up_while(|it| now.duration_since(it.request.submitted) >= timeout);
+        self.fail(|State { routes, knowledge, counts_from, .. }| {
+            let is_over = |since: Instant| now.duration_since(since) >= timeout;
+            let late = routes.give_up_while(|it| {
+                is_over(it.request.submitted) && counts_from.is_none_or(is_over)
+            });
             let Some(last) = late.last() else { return Vec::new() };
             let error = Error::Unavailable(format!(
                 "no partition served this group in {timeout:?}{}{}: see `shardroot ranges`",

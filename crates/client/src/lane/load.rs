@@ -12,7 +12,7 @@ use super::overload::{Answered, Backlog, Overload};
 use crate::route::Route;
 
 /// The cost of all unanswered requests. It passes a limit by at most one request per caller.
-pub(super) struct Load {
+pub(crate) struct Load {
     route: Arc<Route>,
     cost: AtomicUsize,
     fell: Notify,
@@ -79,7 +79,7 @@ impl Load {
 
     /// Removes the `cost` of requests that a node has answered, out of `backlog`. Says whether
     /// the lane has begun to shed.
-    pub fn answered(&self, cost: usize, backlog: Backlog, longest_wait: Duration) -> bool {
+    pub(super) fn answered(&self, cost: usize, backlog: Backlog, longest_wait: Duration) -> bool {
         self.remove(cost);
         let (now, turned_away) = (Instant::now(), self.turned_away.swap(false, Relaxed));
         let mut overload = self.overload.lock();

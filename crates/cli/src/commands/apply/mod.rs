@@ -63,6 +63,9 @@ enum Event {
 struct Starter {
     writer: Writer,
     tenant: GroupArgs,
+    names_partition: bool,
+    /// Once a line with no group has needed them.
+    shards: Option<u32>,
     /// Has `size` permits when nothing is in flight.
     window: Arc<Semaphore>,
     size: u32,
@@ -73,11 +76,7 @@ struct Starter {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     // Lines that name their groups must not wait for partition 0.
-    let is_for_groups = |client: &Client| {
-        let is_pool = || runtime::block_on(client.is_given_a_pool()).unwrap_or(false);
-        args.tenant.group().is_some()
-            || (args.writer.target.remote.partition.is_none() && is_pool())
-    };
+    let is_for_groups = |_: &Client| true;
     args.writer.to_show(is_for_groups, |writer| {
         let (events, queue) = channel();
         let size = if args.stop_on_error { 1 } else { args.in_flight };
@@ -86,6 +85,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let mut starter = Starter {
             writer: writer.clone(),
             tenant: args.tenant.clone(),
+            names_partition: args.writer.target.remote.partition.is_some(),
+            shards: None,
             window: window.clone(),
             size,
             reading: false,
@@ -161,8 +162,8 @@ impl Starter {
             Line::parse_in(text, group.clone(), lane.clone())
         };
         while let Some(line) = input.read_with(parse).context("cannot read standard input")? {
+            let shards = if matches!(line, Ok((_, None))) { self.shards()? } else { u32::MAX };
             let checked = line.and_then(|(Line { asked, .. }, group)| {
-                let shards = if group.is_some() { u32::MAX } else { self.writer.shards() };
                 asked.validate(shards).map_err(|cause| input.mistake(cause))?;
                 Ok((asked, group))
             });
@@ -175,6 +176,18 @@ impl Starter {
             self.events.send(Event::Started(result, share)).ok();
         }
         Ok(())
+    }
+
+    fn shards(&mut self) -> Result<u32> {
+        let is_pool = |it: &Client| runtime::block_on(it.is_given_a_pool()).unwrap_or(false);
+        let shards = match (self.shards, &self.writer) {
+            (Some(shards), _) => shards,
+            (None, Writer::Client { client, .. }) if self.names_partition || !is_pool(client) => {
+                runtime::block_on(client.shards())?
+            }
+            (None, writer) => writer.shards(),
+        };
+        Ok(*self.shards.insert(shards))
     }
 
     /// Waits until the request may start, and takes its share of the window.

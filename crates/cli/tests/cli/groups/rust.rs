@@ -1,5 +1,6 @@
 //! What only callers of the Rust client can do.
 
+use futures_util::future::join_all;
 use shardroot_client::{Client, Commit, CommitError, Config, Group, Transaction};
 
 use super::Pool;
@@ -90,5 +91,23 @@ fn a_keyed_commit_is_queued_by_its_call() {
         client.commit(put("acme", "chat", "second")).await.unwrap();
         first.await.0.unwrap();
         assert_eq!(get(&client, "chat").await, "second");
+    });
+}
+
+#[test]
+fn loaders_that_await_room_are_never_refused_in_any_partition() {
+    with_client(Config { queue_bytes: 2000, ..Config::default() }, async |client, _| {
+        let load = async |group| {
+            let mut all = Vec::new();
+            for _ in 0..40 {
+                client.ready().await;
+                // The other tasks may be told of the same room meanwhile.
+                tokio::task::yield_now().await;
+                all.push(client.commit(put(group, "chat", "v").put(0, "large", vec![0; 1500])));
+            }
+            join_all(all).await.into_iter().filter_map(Result::err).next()
+        };
+        let failures = join_all(["a", "b", "c", "d", "e", "f"].map(load)).await;
+        assert_eq!(failures.into_iter().flatten().next(), None);
     });
 }
