@@ -121,3 +121,22 @@ A stream for each heavy group would need the group to drain first, and an *unkno
 | 32 MB | 215 | 1,004 | 153 | 201 |
 
 **Only two of the eight meet 30 ms.** A commit of 32 MB holds the one log for over 100 ms, so only a design that sends its values ahead of their place in the order could meet it. Beside 64 KiB the median is 14 to 18 ms, and the tail was not traced.
+
+## The client paces, so the node need not refuse
+
+The node's refusal of a hog came before the client's pacing. Together they refused a caller that only kept 200 commits in flight ([1863](../bugs/1863-fixed-number-in-flight-is-refused-beside-light-groups.md)).
+
+| Option | Verdict |
+|---|---|
+| Send a refused commit again | Not built. Later commits of its group may have run, so it would break their order |
+| Shrink the group's room at a refusal | Not built. It finds the node's bound only by being refused, again and again |
+| Always send `waits` | Chosen. Pacing bounds what a light group waits behind, and the client's queue bounds a flood |
+
+These are the polite groups' p99s in ms from `neighbours`, two runs of 4 s each. It was a debug build on four cores of a crowded machine, so they show only that there is no large loss.
+
+| Flood on the same client | The node refuses | `waits` |
+|---|---|---|
+| Values of 250 bytes | 154, 113 | 81, 82 |
+| Of 64 KiB | 75, 52 | 69, 111 |
+
+Not measured: one hog that floods through many processes, each with light groups. Each has 2 MiB of it under way, and all those share one turn, so their light groups' waits should grow with their number. Nodes still refuse the hogs of other gRPC callers.
