@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, join, join3};
-use shardroot_types::timers::index::{self, Hint};
+use shardroot_types::timers::index::{self, Class, Hint};
 use shardroot_types::{
     Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
 };
@@ -74,9 +74,9 @@ struct Mover<'a, F> {
     pages: u64,
     chase: Chase,
     saved_at: Duration,
-    /// Whether the new copy is [indexed](index), and the shards whose flags this mover has drafted.
+    /// Whether the new copy is [indexed](index), and the flags that this mover has drafted.
     is_indexed: bool,
-    flagged: BTreeSet<ShardId>,
+    flagged: BTreeSet<(ShardId, Class)>,
 }
 
 /// Some of the source's changes, and the `seq` up to which there are no others.
@@ -566,10 +566,12 @@ impl<F: Fleet> Mover<'_, F> {
 
     fn push(&mut self, op: Op) {
         if let Op::PutAt { shard, ref key, .. } = op
-            && index::is_mark(key)
-            && self.flagged.insert(shard)
+            && let Some(class) = Class::of_mark(key)
+            && self.flagged.insert((shard, class))
         {
-            self.push(Op::Put { shard, key: index::flag(self.to().number), value: Bytes::new() });
+            for key in [index::flag(self.to().number), class.flag(self.to().number)] {
+                self.push(Op::Put { shard, key, value: Bytes::new() });
+            }
         }
         self.draft_bytes += op.bytes().max(KEY_BYTES);
         self.draft.push(op);

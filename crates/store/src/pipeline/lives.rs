@@ -6,13 +6,13 @@
 //! 2. A key that is there has no timer from an earlier life.
 //! 3. No commit has read or written a key after its deadline, since that was deleted first.
 //!
-//! A commit pays nothing until the partition's clock runs, and then one cached key for each shard
-//! that has never had a timer.
+//! A commit pays nothing until the partition's clock runs, and then a cached flag for each shard
+//! and class of keys that has never had a timer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardroot_types::stored::{self, Pieces};
-use shardroot_types::timers::index::{self, Due, Hint};
+use shardroot_types::timers::index::{self, Class, Due, Hint};
 use shardroot_types::timers::{self, Skew};
 use shardroot_types::{Ahead, Bytes};
 
@@ -62,9 +62,12 @@ struct Life {
     set: Vec<Due>,
 }
 
-/// Remembers whether the last shard that it was asked about has a flag.
+/// Remembers whether the last shard and the last class that it was asked about have their flags.
 #[derive(Default)]
-struct Flags(Option<(ShardId, bool)>);
+struct Flags {
+    shard: Option<(ShardId, bool)>,
+    class: Option<((ShardId, Class), bool)>,
+}
 
 impl Request {
     /// The keys whose deadlines it must not pass unnoticed, and those that it only deletes.
@@ -91,11 +94,12 @@ impl Request {
         self.conditions.iter().rfind(|it| matches!(it.expect, Expect::Tenure(_)))
     }
 
-    /// Each flag that [`marks`](Self::marks) reads, with a mark that it then may.
-    pub fn marks_read(&self) -> impl Iterator<Item = (ShardId, Bytes, Vec<u8>)> {
+    /// For each key, what [`marks`](Self::marks) reads in turn until one is absent.
+    pub fn marks_read(&self) -> impl Iterator<Item = (ShardId, [Bytes; 3])> {
         let keys = self.has_lives().then(|| self.keys_timed()).into_iter().flatten();
         keys.filter_map(|(shard, key, _)| {
-            Some((shard, index::flag(Pieces::of(key)?.copy), index::mark(key)?))
+            let copy = Pieces::of(key)?.copy;
+            Some((shard, [index::flag(copy), Class::of(key)?.flag(copy), index::mark(key)?.into()]))
         })
     }
 
@@ -178,12 +182,20 @@ impl Flags {
         key: &[u8],
         earlier: &mut impl Earlier,
     ) -> Result<bool, Stop> {
-        if let Some((_, is_up)) = self.0.filter(|it| it.0 == shard) {
-            return Ok(is_up);
+        let mut has = |flag: &dyn Fn(u32) -> Bytes| match Pieces::of(key) {
+            Some(it) => Ok(earlier.get(shard, &flag(it.copy), Need::Version)?.is_some()),
+            None => Err(unreadable("a group's key")),
+        };
+        let known = self.shard.filter(|it| it.0 == shard).map(|it| it.1);
+        let class = if known == Some(false) { None } else { Class::of(key) };
+        let Some(class) = class else { return Ok(false) };
+        if known.is_none() && !self.shard.insert((shard, has(&index::flag)?)).1 {
+            return Ok(false);
         }
-        let Some(Pieces { copy, .. }) = Pieces::of(key) else { return Ok(false) };
-        let is_up = earlier.get(shard, &index::flag(copy), Need::Version)?.is_some();
-        Ok(self.0.insert((shard, is_up)).1)
+        Ok(match self.class.filter(|it| it.0 == (shard, class)) {
+            Some((_, is_up)) => is_up,
+            None => self.class.insert(((shard, class), has(&|copy| class.flag(copy))?)).1,
+        })
     }
 
     /// What the mark of `key` says, if it has one.
@@ -272,15 +284,19 @@ pub(super) fn amend(
         }
         if let Some(due) = last.filter(|_| added.len() > count || last != life.stored) {
             added.push(Op::Put { shard: *shard, key: mark.into(), value: due.encode().into() });
-            if !flags.is_up(*shard, key, earlier)? && raised.insert(*shard) {
-                added.push(Op::Put {
-                    shard: *shard,
-                    key: index::flag(layout.number),
-                    value: Bytes::new(),
-                });
+            if !flags.is_up(*shard, key, earlier)? {
+                let class = Class::of(key).expect("it is in a lane");
+                raised.extend(
+                    [index::flag(layout.number), class.flag(layout.number)].map(|it| (*shard, it)),
+                );
             }
         }
     }
+    added.extend(raised.into_iter().map(|(shard, key)| Op::Put {
+        shard,
+        key,
+        value: Bytes::new(),
+    }));
     if indexes {
         added.extend(hints((&set, &ended), first, earlier)?);
     }

@@ -2,8 +2,9 @@
 //!
 //! | Key | Shard | Meaning |
 //! |---|---|---|
-//! | `COPY/GROUP!lLANE KEY-`, in hashes | The key's | A *mark*. It says which timer is that key's |
+//! | `COPY/GROUP!lLANE KEY FORM`, in hashes | The key's | A *mark*. It says which timer is that key's |
 //! | `~COPY` | Each that has had a mark | A *flag*. Without it, no write needs to look for a mark |
+//! | `~COPY+CLASS` | The same | A flag for one [`Class`] of keys, so that most others need not either |
 //! | `~COPY-DEADLINE-SEQ-POSITION KIND` | The copy's first | A *hint*. One commit has set timers there for that time |
 //!
 //! A mark is one of its group's own keys, so it moves and is erased with that. The others have no name
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{DIGITS, PLACE_DIGITS, QUEUE, TAIL, spell, split};
+use crate::commit::NUMBER_DIGITS;
 use crate::stored::{MARKS, OWN, POSITION_DIGITS, Pieces, group_len, hash, hex};
 
 const APART: u8 = b'~';
@@ -24,6 +26,42 @@ const KINDS: [u8; 2] = *b"gi";
 
 /// What the keys of the records of indexed copies begin with, in the [deeds' shard](crate::DEEDS_SHARD).
 pub const INDEXED: &str = "s/indexed/";
+
+/// Keys whose lanes' hashes begin alike, and that all do, or all do not, end in a number. So the timers of
+/// a lane's messages cost its counters nothing, nor most other lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Class([u8; 4]);
+
+impl Class {
+    /// That of a stored `key`, if it is in a lane.
+    pub fn of(key: &[u8]) -> Option<Self> {
+        let Pieces { stem, .. } = Pieces::of(key).filter(|it| it.stem.ends_with(b"/"))?;
+        let [.., a, b, c] = spell(hash(stem) >> 52);
+        Some(Self([a, b, c, form(key)]))
+    }
+
+    /// That of the key whose `mark` this is.
+    pub fn of_mark(mark: &[u8]) -> Option<Self> {
+        match mark[group_len(mark)..] {
+            [OWN, MARKS, a, b, c, .., form] => Some(Self([a, b, c, form])),
+            _ => None,
+        }
+    }
+
+    /// The key of its flag in `copy`.
+    pub fn flag(self, copy: u32) -> Bytes {
+        [&flag(copy)[..], b"+", &self.0].concat().into()
+    }
+}
+
+/// As a mark's last byte, it also keeps that from ending in 20 digits, as an appended key does.
+fn form(key: &[u8]) -> u8 {
+    if key.last_chunk::<NUMBER_DIGITS>().is_some_and(|it| it.iter().all(u8::is_ascii_digit)) {
+        b'n'
+    } else {
+        b'k'
+    }
+}
 
 /// Which of its group's timers one is. They sort as their keys do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,7 +153,7 @@ impl Hint {
     }
 }
 
-/// The key of the flag of `copy`. Its hints follow it.
+/// The key of the flag of `copy`. Those of its classes follow it, and then its hints.
 pub fn flag(copy: u32) -> Bytes {
     format!("{}{copy:x}", char::from(APART)).into()
 }
@@ -146,8 +184,7 @@ pub fn mark(key: &[u8]) -> Option<Vec<u8>> {
     let (mut mark, mut digits) = (marks(key), [0; 48]);
     let hashes = [&hash(stem).to_be_bytes()[..], &xxh3_128(portable).to_be_bytes()].concat();
     hex::encode_to_slice(hashes, &mut digits).expect("it has two digits for each byte");
-    // The last byte keeps it from ending in 20 digits, as an appended key does.
-    mark.extend(digits.iter().chain(b"-"));
+    mark.extend(digits.iter().chain(&[form(key)]));
     Some(mark)
 }
 
@@ -171,7 +208,9 @@ mod tests {
         let lane = |key| hash(Pieces::of(key).unwrap().stem);
         let mark = mark(key).unwrap();
         assert!(lane(&mark) == lane(key) && is_mark(&mark) && !is_mark(key));
-        assert_eq!(super::mark(&mark), None);
+        assert_eq!((super::mark(&mark), Class::of_mark(&mark)), (None, Class::of(key)));
+        let narrow = Class::of(key).unwrap().flag(1);
+        assert!((flag(1)..Hint::bound(1, 0)).contains(&narrow) && Hint::parse(&narrow).is_none());
 
         let timer = b"1f/0123456789abacme!x000000000000ff-00000000000007-00001";
         let (due, hint) = (Due::of(timer).unwrap(), Hint::of(timer).unwrap());

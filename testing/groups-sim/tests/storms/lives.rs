@@ -214,8 +214,9 @@ fn keys_and_timers_do_as_a_model_says_however_late_the_timekeeper_is() {
         scene.commit(Commit { group: None, ..Commit::erasing(scene.group.clone()) }).unwrap();
         scene.storm.world.run_for(STEP * 6);
         scene.tend();
-        let flag = index::flag(scene.place().2.copy.number);
-        assert_eq!(scene.stored().iter().find(|it| it.key != flag), None, "seed {seed}");
+        let copy = scene.place().2.copy.number;
+        let flags = index::flag(copy)..Hint::bound(copy, 0);
+        assert_eq!(scene.stored().iter().find(|it| !flags.contains(&it.key)), None, "seed {seed}");
     }
 }
 

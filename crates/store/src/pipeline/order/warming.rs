@@ -49,14 +49,15 @@ impl Sequencer {
             }
         }
         let marks = pipeline.shared.clock.now().map(|_| request.marks_read());
-        for (shard, flag, mark) in marks.into_iter().flatten() {
-            let known = self.keys.get(shard, &flag, Need::Version);
-            let wanted = [known.is_none().then(|| flag.to_vec()), Some(mark)];
-            if known.is_none_or(|it| it.stored().is_some()) {
-                self.show(pipeline, shard);
-                for key in wanted.into_iter().flatten() {
-                    let awaited = self.keys.expect(shard, &key);
-                    keys.push((shard, key, awaited));
+        for (shard, chain) in marks.into_iter().flatten() {
+            for key in chain {
+                match self.keys.get(shard, &key, Need::Version) {
+                    Some(Known::Absent) => break,
+                    Some(_) => {}
+                    None => {
+                        self.show(pipeline, shard);
+                        keys.push((shard, key.to_vec(), self.keys.expect(shard, &key)));
+                    }
                 }
             }
         }
