@@ -182,20 +182,20 @@ impl Flags {
         key: &[u8],
         earlier: &mut impl Earlier,
     ) -> Result<bool, Stop> {
-        let mut has = |flag: &dyn Fn(u32) -> Bytes| match Pieces::of(key) {
-            Some(it) => Ok(earlier.get(shard, &flag(it.copy), Need::Version)?.is_some()),
-            None => Err(unreadable("a group's key")),
-        };
-        let known = self.shard.filter(|it| it.0 == shard).map(|it| it.1);
-        let class = if known == Some(false) { None } else { Class::of(key) };
-        let Some(class) = class else { return Ok(false) };
-        if known.is_none() && !self.shard.insert((shard, has(&index::flag)?)).1 {
-            return Ok(false);
+        // Nearly every commit ends here, so this takes no memory and parses nothing.
+        if self.shard.is_none_or(|it| it.0 != shard) {
+            let mut room = [0; 9];
+            let Some(flag) = index::flag_for(key, &mut room) else { return Ok(false) };
+            self.shard = Some((shard, earlier.get(shard, flag, Need::Version)?.is_some()));
         }
-        Ok(match self.class.filter(|it| it.0 == (shard, class)) {
-            Some((_, is_up)) => is_up,
-            None => self.class.insert(((shard, class), has(&|copy| class.flag(copy))?)).1,
-        })
+        let class = self.shard.filter(|it| it.1).and_then(|_| Class::of(key));
+        let Some(class) = class else { return Ok(false) };
+        if self.class.is_none_or(|it| it.0 != (shard, class)) {
+            let flag = class.flag(Pieces::of(key).expect("it is in a lane").copy);
+            self.class =
+                Some(((shard, class), earlier.get(shard, &flag, Need::Version)?.is_some()));
+        }
+        Ok(self.class.is_some_and(|it| it.1))
     }
 
     /// What the mark of `key` says, if it has one.

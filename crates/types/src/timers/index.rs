@@ -158,6 +158,14 @@ pub fn flag(copy: u32) -> Bytes {
     format!("{}{copy:x}", char::from(APART)).into()
 }
 
+/// The same for the copy of a stored `key`, spelled in `room`.
+pub fn flag_for<'a>(key: &[u8], room: &'a mut [u8; 9]) -> Option<&'a [u8]> {
+    let digits = key.iter().take(room.len()).position(|it| *it == b'/')?;
+    room[0] = APART;
+    room[1..=digits].copy_from_slice(&key[..digits]);
+    Some(&room[..=digits])
+}
+
 /// The bound above that, and above its hints.
 pub fn end(copy: u32) -> Bytes {
     [&flag(copy)[..], b"."].concat().into()
@@ -217,6 +225,7 @@ mod tests {
         assert_eq!((due.timer(key), Due::decode(&due.encode())), (timer.to_vec(), Some(due)));
         assert_eq!(hint.key(), "~1f-000000000000ff-00000000000007-0123456789abg");
         assert_eq!((Hint::parse(&hint.key()), Hint::parse(&flag(0x1f))), (Some(hint), None));
+        assert_eq!(flag_for(key, &mut [0; 9]), Some(&flag(0x1f)[..]));
         assert!(hint.key() < end(0x1f) && end(1) < flag(0x1f));
     }
 }
