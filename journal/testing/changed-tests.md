@@ -269,3 +269,4 @@ Running nodes of 0.5.0 are now refused, so the tests that needed one beside this
 | `erase-in-a-mixed-partition-misses-no-copy` | Beside 0.6.0 an erasure must reach a copy that is down, where beside 0.5.0 it had to fail |
 | `testing/upgrade` | No failed move is excused. Timers must work throughout, where they had to be refused |
 | The control simulation's upgrade | No longer expects a hold or an erasure to be refused |
+| `dump-of-groups-fails-on-a-bad-watermark` | Its stopped store needs a flag since bug 1750, and has `--allow-stale`, which still reads the stamp |

@@ -26,5 +26,5 @@ system("umount", disk)
 if "control" not in sys.argv:
     system("debugfs", "-w", "-R", "sif store/watermark mode 0", image)
 system("mount", "-o", "loop", image, disk)
-dump = call("dump", "--dir", disk / "store", "--group", group)
+dump = call("dump", "--dir", disk / "store", "--group", group, "--allow-stale")
 verdict(dump.returncode == 0, f"the dump exits {dump.returncode}: {dump.stderr}")
