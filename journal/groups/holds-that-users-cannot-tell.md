@@ -10,8 +10,8 @@
 | A node scans first, and sends deletes | Not built. A key can come between the scan and the commit, and feeds would show other operations |
 | **The order stage scans the range, and logs the operation unchanged** | Chosen. It sees just what earlier commits leave. Only puts are added, so nodes of 0.6.0 can follow |
 
-A cold range is first read on another thread, as cold keys are. The scan itself still runs in the order stage, where all commits wait for it, so what it keeps is bounded by 32 MiB and what it passes over by 64 MiB.
-On a debug build with three copies and a busy machine, one run each: a delete of 400,000 keys of one byte took 0.9 s during a move, and all were preserved at the target. One of 800,000 failed after 1.6 s. A writer can repeat that, as it can a commit whose conditions read 1 GiB.
+At first that stage read every range itself, up to 64 MiB that it left, on the guess that large ones are rare. But the manual's way to expire a chat covers all of it each time, and that stalled the partition (bug 1884). A long range is now read on another thread first, and the order stage reads only the stretches that end.
+On a debug build with three copies and a busy machine, one run each: a delete of 400,000 keys of one byte took 1.1 s during a move, and all were preserved at the target. One of 800,000 failed after 0.9 s.
 
 **Beyond the limit** it is a conflict. The cause `held` would name the hold, a new cause would be unknown to clients of 0.6.0, and *invalid* blocks a letter's outbox and is not recorded under an idempotency key. A conflict already means "by what is stored", and no transaction repeats one that is not about its own reads.
 Such a commit's sender has not foreseen a failure, so the store holds back its stream as behind a refusal. It had judged that by whether the commit read any key, which every group's commit does for its tenure.
@@ -29,7 +29,20 @@ An erasure stays refused, since its purpose is that the values go. Only an admin
 | **A key on the shelf whose version is that of the last `add`** | Chosen. Moves keep versions, and it goes with the last hold |
 
 It ends in `+`, so a node of 0.6.0 skips it in a dump. Such a leader's `add` leaves it behind, which only makes the next one preserve. It has 160 bits of BLAKE3, since a writer chooses both keys of a collision.
-300 commits of 200 `add`s each took 0.93 s in a held group, and 0.73 s in another, in the same setting.
+
+## Cost
+
+The node's CPU time for a commit, with one copy. Release builds of 0.6.0 and of 85271fe6, which has other fixes too, ran in turn on a machine with a load of 170.
+
+| Commit | 0.6.0 | After |
+|---|---|---|
+| `bench --groups 1000`, µs | 56, 65, 63 | 67, 66, 71 |
+| 200 puts, ms | 0.96, 0.98, 1.03 | 1.04, 0.94, 1.19 |
+| The same, held | 1.74, 1.92, 2.16 | 1.87, 1.71, 1.78 |
+| 200 `add`s, ms | 0.76, 0.82, 0.82 | 0.76, 0.67, 0.81 |
+| The same, held | 0.85, 0.89, 0.97 | 1.14, 1.06, 1.13 |
+
+So held `add`s cost a quarter more. Small commits were dearer in each pair, by 1 to 11 µs. These changes add no work to one that is saved with no hold, and whether that was noise or another fix was not traced.
 
 ## A retried change
 

@@ -59,9 +59,10 @@ pub fn key(shelf: &[u8], seq: Seq, place: usize) -> Vec<u8> {
     [shelf, &spell(seq), format!("-{place:0PLACE_DIGITS$x}").as_bytes()].concat()
 }
 
-/// The length of a [`key`] of that `group`.
-pub fn key_len(group: &[u8]) -> usize {
-    group.len() + SHELF.len() + spell(0).len() + 1 + PLACE_DIGITS
+/// The bytes that it takes to keep the `value` of that stored `key`.
+pub fn size(key: &[u8], value: &[u8]) -> usize {
+    let place = SHELF.len() + spell(0).len() + 1 + PLACE_DIGITS;
+    place + size_of::<Seq>() + size_of::<u16>() + key.len() + value.len()
 }
 
 /// The key whose version is that of the last `add` to the stored `counter` under its group's hold. A

@@ -24,7 +24,8 @@ pub(super) fn reword(message: String, commit: &Commit) -> String {
     }
 }
 
-/// The one key of an `add` or an `append` that the store can have meant.
+/// The one key of an `add` or an `append` that the store can have meant, or else of an operation that
+/// ends too much under a legal hold.
 fn failed_op(stored: &Conflict, commit: &Commit) -> Option<(ShardId, Bytes)> {
     let copy = shardroot_groups::keys::split(&stored.key).map_or(1, |it| it.0);
     let is_meant = |(number, key): &(ShardId, Bytes)| {
@@ -46,6 +47,11 @@ fn failed_op(stored: &Conflict, commit: &Commit) -> Option<(ShardId, Bytes)> {
         }
         _ => None,
     });
-    let mut meant = keys.filter(is_meant);
+    let mut meant = Vec::from_iter(keys.filter(is_meant));
+    if meant.is_empty() {
+        let all = commit.ops.iter().filter_map(shardroot_groups::keys::of_op);
+        meant.extend(all.map(|(shard, key)| (shard, key.clone())).filter(is_meant));
+    }
+    let mut meant = meant.into_iter();
     meant.next().filter(|first| meant.all(|other| other == *first))
 }

@@ -150,6 +150,7 @@ impl Request {
             ops: Encoded::new(&Vec::from_iter(ops)),
             skip_unchanged: false,
             is_held: self.is_held,
+            planned: None,
             handover: None,
         })
     }

@@ -45,6 +45,7 @@ mod rollback;
 mod seal;
 mod show;
 mod state;
+mod sweeps;
 mod syncs;
 mod tally;
 mod write;
@@ -62,7 +63,7 @@ pub(crate) use order::Peers;
 pub(crate) use recent::Recent;
 pub(crate) use state::{Role, State};
 
-use self::order::{Errands, Sequencer};
+use self::order::{Errands, LongErrands, Sequencer};
 use self::show::Shown;
 use self::state::Task;
 use crate::catalog::Overview;
@@ -86,6 +87,7 @@ pub(crate) struct Pipeline {
     pub state: Mutex<State>,
     shown: Shown,
     errands: Mutex<Errands>,
+    long_errands: Mutex<LongErrands>,
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
     hash_tree: RwLock<HashTree>,
@@ -154,6 +156,7 @@ impl Pipeline {
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards(), last.head.seq),
             errands: Mutex::new(Errands::new()),
+            long_errands: Mutex::default(),
             sequencer: Mutex::new(Sequencer::new(last, date, hash_tree.shards(), memory)),
             hash_tree: RwLock::new(hash_tree),
         })

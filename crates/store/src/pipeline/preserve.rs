@@ -6,31 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardroot_tree::retention::pattern;
 use shardroot_types::preserved::{self, REST, Record};
 use shardroot_types::stored::group_len;
 
 use super::encoded::{Asked, Encoded};
-use super::resolve::{Earlier, Need, Stop, conflict};
+use super::resolve::{Earlier, Need, Request, Stop, conflict};
+use super::sweeps::{PAGE, Plan, Planned, Sweep, walk};
 use crate::commit::split_number;
-use crate::format::entry::LoggedOp;
-use crate::{Bytes, Cause, CommitError, Condition, Item, Scan, Seq, ShardId, limits};
+use crate::{Bytes, Cause, CommitError, Condition, Expect, Item, Seq, ShardId, limits};
 
 /// A held group's commit begins a new batch behind so many bytes. What it preserves had no weight in
 /// the queue, so one batch of small deletes could otherwise take any memory.
 pub(super) const BATCH_BYTES: usize = 1 << 20;
-/// A range is read in pages of about this size.
-const PAGE_BYTES: usize = 1 << 20;
-
-/// What a range delete or an expiry ends.
-pub(super) struct Sweep<'a> {
-    /// The first page of the keys that it may cover.
-    pub scan: Scan,
-    /// Its start or its pattern.
-    key: &'a [u8],
-    is_pattern: bool,
-    before_seq: Seq,
-}
 
 /// The values that one commit ends.
 struct Ended<'a> {
@@ -43,27 +30,6 @@ struct Ended<'a> {
     passed: usize,
 }
 
-impl<'a> Sweep<'a> {
-    pub fn of((shard, op): (ShardId, Asked<'a>)) -> Option<Self> {
-        let (scan, key, is_pattern, before_seq) = match op {
-            Asked::Logged(LoggedOp::DeleteRange { start, end, before_seq }) => {
-                let [first, end] = [Some(start), end].map(|it| it.map(Bytes::copy_from_slice));
-                (Scan { start: first?, end, ..Scan::all(shard) }, start, false, before_seq)
-            }
-            Asked::Logged(LoggedOp::Expire { pattern, before_seq }) => {
-                (Scan::prefix(shard, pattern::prefix(pattern).to_vec()), pattern, true, before_seq)
-            }
-            _ => return None,
-        };
-        Some(Self { scan: Scan { max_bytes: PAGE_BYTES, ..scan }, key, is_pattern, before_seq })
-    }
-
-    fn ends(&self, item: &Item) -> bool {
-        item.version < self.before_seq
-            && (!self.is_pattern || pattern::matched(self.key, &item.key).is_some())
-    }
-}
-
 impl Ended<'_> {
     /// Keeps the value of `key`, which an operation on the key `blamed` ends.
     fn keep(
@@ -73,7 +39,7 @@ impl Ended<'_> {
         blamed: &[u8],
     ) -> Result<(), Stop> {
         let record = Record { key: &key[self.group.len()..], value, version }.encode();
-        let size = preserved::key_len(self.group) + record.len();
+        let size = preserved::size(key, value);
         match self.records.insert((shard, Bytes::copy_from_slice(key)), record) {
             Some(_) => self.pass((shard, blamed), size),
             None => grow(&mut self.size, size, limits::COMMIT_BYTES, (shard, blamed)),
@@ -85,40 +51,63 @@ impl Ended<'_> {
         grow(&mut self.passed, bytes, limits::READ_BYTES, blamed)
     }
 
-    fn sweep(&mut self, sweep: &Sweep<'_>, earlier: &mut impl Earlier) -> Result<(), Stop> {
-        let (shard, mut next) = (sweep.scan.shard, Some(sweep.scan.clone()));
-        while let Some(scan) = next {
-            let page = earlier.scan(&scan)?;
-            for item @ Item { key, value, version } in &page.entries {
-                match sweep.ends(item) {
-                    true => self.keep((shard, key), (value, *version), sweep.key)?,
-                    false => self.pass((shard, sweep.key), key.len() + value.len())?,
+    /// Keeps what `sweeps` end. With no `plan`, it waits for one if it may and they are long.
+    fn sweep(
+        &mut self,
+        (sweeps, plan): (&[Sweep], Option<&Plan>),
+        earlier: &mut impl Earlier,
+    ) -> Result<(), Stop> {
+        let mut left = if plan.is_none() && earlier.may_wait() { PAGE.0 } else { usize::MAX };
+        for (nth, sweep) in sweeps.iter().enumerate() {
+            let blamed @ (shard, _) = (sweep.scan.shard, &sweep.key[..]);
+            let stretches = match plan {
+                Some(&Plan::TooLarge(nth, most)) => {
+                    return Err(too_large((sweeps[nth].scan.shard, &sweeps[nth].key), most));
+                }
+                Some(Plan::Read(all)) => &all[nth][..],
+                None => std::slice::from_ref(&sweep.scan),
+            };
+            for scan in stretches {
+                let each = |item @ Item { key, value, version }: &Item| {
+                    left -= 1;
+                    match sweep.ends(item) {
+                        true => self.keep((shard, key), (value, *version), blamed.1)?,
+                        false => self.pass(blamed, key.len() + value.len())?,
+                    }
+                    Ok(left > 0)
+                };
+                if !walk(scan, |it| earlier.scan(it), each)? {
+                    return Err(Stop::Cold);
                 }
             }
-            next = page.cursor.map(|it| scan.resume(it));
         }
         Ok(())
     }
 }
 
-/// What `logged`, which `asked` has come to as commit `seq`, becomes with its values on the `shelf`.
+/// What `logged`, which `request` has come to as commit `seq`, becomes with its values on the shelf.
 pub(super) fn preserve(
-    (asked, logged): (&Encoded, Encoded),
-    (&Condition { shard, key: ref shelf, .. }, seq): (&Condition, Seq),
+    (request, logged): (&Request, Encoded),
+    seq: Seq,
     earlier: &mut impl Earlier,
 ) -> Result<Encoded, Stop> {
+    let &Condition { shard, key: ref shelf, .. } = request.shelf().expect("it is held");
+    // Each hold begins a tenure, and must keep what a counter was then.
+    let tenure = request.conditions.iter().find_map(|it| match it.expect {
+        Expect::Tenure(tenure) => Some(tenure),
+        _ => None,
+    });
     let group = &shelf[..group_len(shelf)];
-    let sweeps = logged.ops().filter_map(Sweep::of).filter(|it| lane_key(it.key, group).is_some());
-    let sweeps = Vec::from_iter(sweeps);
+    let sweeps = request.sweeps();
     // It names no lane. Only an admin may send it, so this tells no user of the hold.
-    if sweeps.iter().any(|it| lane_key(it.key, group).is_some_and(|rest| !rest.contains(&b'/'))) {
+    if sweeps.iter().any(|it| lane_key(&it.key, group).is_some_and(|rest| !rest.contains(&b'/'))) {
         let why = "the group is under a legal hold, so it cannot be erased";
         return Err(Stop::Failed(CommitError::Refused(Cause::Held, why.into())));
     }
     let size = logged.size() as usize;
     let (mut ended, mut puts) =
         (Ended { group, records: BTreeMap::new(), size, passed: 0 }, Vec::new());
-    for ((lane_shard, key), is_counted) in written(asked, &logged, group) {
+    for ((lane_shard, key), is_counted) in written(&request.ops, &logged, group) {
         let mut added_at = None;
         if is_counted {
             let mark = preserved::counter_key(key);
@@ -127,11 +116,11 @@ pub(super) fn preserve(
             puts.push((mark, Vec::new()));
         }
         let old = earlier.get(lane_shard, key, Need::Value)?;
-        if let Some(old) = old.filter(|it| Some(it.version) != added_at) {
+        if let Some(old) = old.filter(|it| Some(it.version) != added_at || added_at < tenure) {
             ended.keep((lane_shard, key), (old.value, old.version), key)?;
         }
     }
-    sweeps.iter().try_for_each(|it| ended.sweep(it, earlier))?;
+    ended.sweep((&sweeps, request.planned.as_ref().and_then(Planned::get)), earlier)?;
 
     let mut bytes = 0;
     for (place, mut record) in ended.records.into_values().enumerate() {
@@ -183,17 +172,22 @@ fn lane_key<'a>(key: &'a [u8], group: &[u8]) -> Option<&'a [u8]> {
     key.strip_prefix(group)?.strip_prefix(b"/")
 }
 
-/// Adds `bytes` to a `total`. Any writer hears of a failure, so it does not name the hold.
+/// Adds `bytes` to a `total`.
 fn grow(
     total: &mut usize,
     bytes: usize,
     most: usize,
-    (shard, key): (ShardId, &[u8]),
+    blamed: (ShardId, &[u8]),
 ) -> Result<(), Stop> {
     *total += bytes;
-    if *total > most {
-        let what = format!("makes the commit cover more than {most} bytes of values: split it");
-        return Err(conflict(shard, key, what));
-    }
-    Ok(())
+    if *total > most { Err(too_large(blamed, most)) } else { Ok(()) }
+}
+
+/// Any writer hears of it, so it does not name the hold.
+fn too_large((shard, key): (ShardId, &[u8]), most: usize) -> Stop {
+    conflict(
+        shard,
+        key,
+        format!("makes the commit cover more than {most} bytes of values: split it"),
+    )
 }

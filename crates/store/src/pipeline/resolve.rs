@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 
+use shardroot_types::stored::group_len;
 use shardroot_types::{Bytes, Conflict, Place, once, preserved};
 
 use super::blanks::{Facts, ahead_of};
 use super::counting::Counting;
 use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
-use super::preserve::{self, Sweep};
+use super::preserve;
+use super::sweeps::{Planned, Sweep};
 use super::tally::Tally;
 use crate::catalog::Handover;
 use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
@@ -34,6 +36,8 @@ pub(super) struct Request {
     pub skip_unchanged: bool,
     /// It has an [`Expect::Preserving`].
     pub is_held: bool,
+    /// What a scout has found of its sweeps.
+    pub planned: Option<Planned>,
     /// With its size.
     pub handover: Option<Box<(Handover, u64)>>,
 }
@@ -43,6 +47,9 @@ pub(super) trait Earlier {
     fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Result<Option<Stored<'_>>, Stop>;
 
     fn scan(&mut self, scan: &Scan) -> Result<Page, Stop>;
+
+    /// Whether the commit can still stop as [`Stop::Cold`].
+    fn may_wait(&self) -> bool;
 
     /// The highest number under `prefix`, if it is `seq` or more.
     fn last_number(
@@ -107,14 +114,20 @@ impl Request {
         self.conditions.iter().map(|it| (it.shard, &it.key[..], need_of(it))).chain(by_ops)
     }
 
-    /// What a hold has it read beside those: its counters' own keys, and its ranges.
-    pub fn held_reads(&self) -> (Vec<(ShardId, Vec<u8>)>, Vec<Scan>) {
-        let Some(shelf) = self.shelf() else { return <_>::default() };
+    /// The own keys of its counters, which a hold has it read too.
+    pub fn counters_read(&self) -> Vec<(ShardId, Vec<u8>)> {
+        let Some(shelf) = self.shelf() else { return Vec::new() };
         let counters = self.ops.ops().filter_map(|(_, op)| match op {
             Asked::Add { key, .. } => Some((shelf.shard, preserved::counter_key(key))),
             _ => None,
         });
-        (counters.collect(), self.ops.ops().filter_map(Sweep::of).map(|it| it.scan).collect())
+        counters.collect()
+    }
+
+    /// Its range deletes and expiries, if they must preserve.
+    pub fn sweeps(&self) -> Vec<Sweep> {
+        let of = |it: &Condition| Sweep::all(&self.ops, &it.key[..group_len(&it.key)]);
+        self.shelf().map_or(Vec::new(), of)
     }
 
     /// Whether its sender knows that stored keys can fail it. What a node adds, it does not know of.
@@ -125,7 +138,7 @@ impl Request {
             || self.ops.ops().any(|(_, op)| matches!(op, Asked::Add { .. }))
     }
 
-    fn shelf(&self) -> Option<&Condition> {
+    pub fn shelf(&self) -> Option<&Condition> {
         self.conditions.iter().find(|it| it.expect == Expect::Preserving)
     }
 
@@ -173,7 +186,7 @@ impl Request {
             return self.fill((seq, now), is_pooled, earlier);
         }
         let logged = self.fill((seq, now), is_pooled, earlier)?;
-        preserve::preserve((&self.ops, logged), (self.shelf().expect("it is held"), seq), earlier)
+        preserve::preserve((self, logged), seq, earlier)
     }
 
     /// The entries that its operations come to.

@@ -445,6 +445,42 @@ fn a_range_delete_preserves_many_pages_from_the_disk_and_what_its_own_batch_has_
 }
 
 #[test]
+fn other_commits_pass_one_whose_long_range_is_being_read_and_it_misses_none_of_theirs() {
+    for is_for_all in [false, true] {
+        let (mut storm, mut legal) = held();
+        let put = |all: Commit, it: u32| all.put(1, format!("{it:04}"), vec![b'v'; 1000]);
+        let is_old = |it: &u32| it % 500 < 3 || it % 500 == 20;
+        legal.must(&mut storm, (0..3000).filter(is_old).fold(Commit::new(), put));
+        let rest = (0..3000).filter(|it| !is_old(it)).fold(Commit::new(), put);
+        let before_seq = Some(legal.must(&mut storm, rest)).filter(|_| !is_for_all);
+        let sweep = Op::DeleteRange { shard: 1, start: "".into(), end: None, before_seq };
+        let (owner, seqs) = (legal.find(&storm).unwrap(), Arc::new(Mutex::new([0; 2])));
+        let commits = [Commit::new().op(sweep), Commit::new().put(1, "0000", "").put(1, "z", "")];
+        for (at, commit) in commits.into_iter().enumerate() {
+            let (mut commit, seqs) = (legal.placed(&owner, commit), seqs.clone());
+            // So the second reads nothing, as another group's would not.
+            commit.conditions.retain(|it| at == 0 || it.expect != Expect::Preserving);
+            owner.store.submit(commit, move |it| seqs.lock().unwrap()[at] = it.unwrap().seq);
+        }
+        storm.world.run_for(10 * SECOND);
+        let ([swept, other], look) = (*seqs.lock().unwrap(), legal.look(&owner));
+        assert!(other < swept, "{other} {swept}");
+        let counts = if is_for_all { [0, 3001] } else { [2978, 23] };
+        assert_eq!([look.live.len(), look.preserved.len()], counts);
+    }
+}
+
+#[test]
+fn a_later_hold_keeps_what_a_counter_was_when_it_was_set() {
+    let (mut storm, mut legal) = held();
+    legal.must(&mut storm, Commit::new().add(1, COUNTER, 7));
+    let owner = legal.find(&storm).unwrap();
+    assert!(legal.change(&mut storm, &owner, "later", true));
+    (0..2).for_each(|_| _ = legal.must(&mut storm, Commit::new().add(1, COUNTER, 1)));
+    assert_eq!(Legal::values(&legal.last.preserved), ["7"]);
+}
+
+#[test]
 fn a_put_whose_key_has_a_blank_preserves_beside_an_append_or_an_add() {
     for beside in
         [Commit::new().append(1, "m/", ""), Commit::new().add(1, format!("m/{:020}", 9001), 1)]

@@ -145,6 +145,9 @@ fn a_load_replaces_more_than_one_commit_can_preserve() {
     let dump = pool.call("dump --group=g").run().success().stdout;
     put_all(&"x".repeat(1 << 20));
     pool.last(&format!("legal-hold set {HOLD} --no-wait"));
+    let sweep = |prefix| json!({"op": "delete_range", "prefix": prefix});
+    let failed = &pool.apply(&[json!({"group": "g", "ops": [sweep("x"), sweep("")]})])[0];
+    assert!(failed["error"] == "conflict" && failed["key"] == "", "{failed}");
     assert_eq!(
         pool.call("load --group=g --overwrite").input(dump).run().success().last()["loaded"],
         40

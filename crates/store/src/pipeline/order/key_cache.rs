@@ -53,6 +53,8 @@ pub(super) struct KeyCache {
     bytes: u64,
     memory: Memory,
     charge: Charge,
+    /// Lives until it is cleared, as it is when ordered commits are taken back.
+    pub history: Arc<()>,
 }
 
 struct Entry {
@@ -136,6 +138,7 @@ impl KeyCache {
             bytes: 0,
             charge: memory.force(Use::Keys, 0),
             memory,
+            history: Arc::default(),
         }
     }
 

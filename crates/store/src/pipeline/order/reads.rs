@@ -59,6 +59,10 @@ impl Earlier for CommitReads<'_> {
         self.trees.scan(scan)
     }
 
+    fn may_wait(&self) -> bool {
+        self.trees.reach != Reach::Disk
+    }
+
     fn last_number(
         &mut self,
         shard: ShardId,

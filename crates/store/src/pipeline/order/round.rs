@@ -98,9 +98,10 @@ impl<'a> Round<'a> {
             };
             if self.end.is_some() {
                 left = waiting;
-            } else if let Some(pending) = waiting {
-                let request = pending.request.as_ref();
-                let errand = request.and_then(|it| self.sequencer.errand_for(self.pipeline, it));
+            } else if let Some(mut pending) = waiting {
+                let request = pending.request.as_mut();
+                let errand = request
+                    .and_then(|it| self.sequencer.errand_for(self.pipeline, it, !is_blocked));
                 if errand.is_none() && !is_blocked {
                     // Nothing else would bring the round that judges it again.
                     self.pipeline.state.lock().warmed = true;

@@ -2,6 +2,7 @@
 //!
 //! Each key's answer goes to the [`KeyCache`](super::key_cache::KeyCache), so it is looked up once.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,9 +15,10 @@ use super::turns::{LONGEST, Turns};
 use crate::env::Pool;
 use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Need, Request, Stop, Stored};
+use crate::pipeline::sweeps::{PAGE, Scout};
 use crate::shared::Shared;
 use crate::tree::{Reach, Tree};
-use crate::{Scan, Seq, ShardId, limits};
+use crate::{Seq, ShardId};
 
 /// The errands that share a thread, and whose requests reach the disk together.
 const TOGETHER: usize = 32;
@@ -24,23 +26,34 @@ const TOGETHER: usize = 32;
 /// Those that have yet to begin, in such shares.
 pub(crate) type Errands = Turns<Vec<Errand>>;
 
+/// Those that wait for their turn at a long range, while one has it.
+pub(crate) type LongErrands = Option<VecDeque<Errand>>;
+
 /// The reads that one commit waits for.
 pub(crate) struct Errand {
     keys: Vec<(ShardId, Vec<u8>, Awaited)>,
     /// The prefixes of its appends, each with the `seq` that it would have had.
     prefixes: Vec<(ShardId, Vec<u8>, Seq)>,
-    /// The ranges whose values it must preserve.
-    scans: Vec<Scan>,
+    scout: Option<Scout>,
     reads_expiry: bool,
     pub is_done: Arc<AtomicBool>,
 }
 
 impl Sequencer {
     /// What `request` would read that is not known here, if anything.
-    pub(super) fn errand_for(&mut self, pipeline: &Pipeline, request: &Request) -> Option<Errand> {
+    /// It `is_next` unless it waits behind another commit.
+    pub(super) fn errand_for(
+        &mut self,
+        pipeline: &Pipeline,
+        request: &mut Request,
+        is_next: bool,
+    ) -> Option<Errand> {
         let (mut keys, mut prefixes) = (Vec::new(), Vec::new());
-        let (counters, scans) = request.held_reads();
-        scans.iter().for_each(|scan| self.show(pipeline, scan.shard));
+        let (counters, sweeps) = (request.counters_read(), request.sweeps());
+        sweeps.iter().for_each(|it| self.show(pipeline, it.scan.shard));
+        let scout =
+            Scout::new(sweeps, self.draft.seq(), is_next, Arc::downgrade(&self.keys.history));
+        request.planned = scout.as_ref().map(|it| it.planned.clone());
         let counters = counters.iter().map(|(shard, key)| (*shard, &key[..], Need::Version));
         for (shard, key, need) in request.keys_read().chain(counters) {
             if self.keys.get(shard, key, need).is_none() {
@@ -68,9 +81,8 @@ impl Sequencer {
             }
         }
         let reads_expiry = request.ops.has_rules || request.ops.has_loads;
-        let has_work =
-            !keys.is_empty() || !prefixes.is_empty() || !scans.is_empty() || reads_expiry;
-        has_work.then(|| Errand { keys, prefixes, scans, reads_expiry, is_done: Arc::default() })
+        let has_work = !keys.is_empty() || !prefixes.is_empty() || scout.is_some() || reads_expiry;
+        has_work.then(|| Errand { keys, prefixes, scout, reads_expiry, is_done: Arc::default() })
     }
 }
 
@@ -82,7 +94,6 @@ impl Errand {
     /// The order stage meets any error again, and answers with it.
     fn run(&self, trees: &mut TreeReader<'_>) {
         let _ = self.read_keys(trees);
-        let _ = self.read_ranges(trees);
         if self.reads_expiry {
             let _ = trees.get(RULES_SHARD, &[]);
         }
@@ -91,7 +102,7 @@ impl Errand {
     /// Does all of it on a ring, or says that it cannot.
     fn try_on_ring(&self, shared: &Shared) -> bool {
         !self.reads_expiry
-            && self.scans.is_empty()
+            && self.scout.is_none()
             && self.read_keys(&mut TreeReader::new(shared, Reach::Ring)).is_ok()
     }
 
@@ -107,15 +118,10 @@ impl Errand {
         Ok(())
     }
 
-    /// These answers are not kept either. It reads no more than a commit can preserve.
-    fn read_ranges(&self, trees: &TreeReader<'_>) -> Result<(), Stop> {
-        let (mut left, mut bytes) = (self.scans.clone(), 0);
-        while let Some(scan) = left.pop().filter(|_| bytes < limits::COMMIT_BYTES) {
-            let page = trees.scan(&scan)?;
-            bytes += page.entries.iter().map(|it| it.key.len() + it.value.len()).sum::<usize>();
-            left.extend(page.cursor.map(|it| scan.resume(it)));
-        }
-        Ok(())
+    /// Says whether that took no more than `most` bytes.
+    fn scout(&self, shared: &Shared, most: usize) -> bool {
+        let trees = TreeReader::new(shared, Reach::Disk);
+        self.scout.as_ref().is_none_or(|scout| scout.run(|it| trees.scan(it), most))
     }
 }
 
@@ -184,8 +190,32 @@ impl Pipeline {
         let pipeline = self.clone();
         self.shared.env.spawn(Pool::Wait, move || {
             errand.run(&mut TreeReader::new(&pipeline.shared, Reach::Disk));
-            pipeline.end_errand(&errand);
+            match errand.scout(&pipeline.shared, PAGE.1) {
+                true => pipeline.end_errand(&errand),
+                false => pipeline.scout_in_turn(errand),
+            }
         });
+    }
+
+    /// Long ranges are read one after another, so that they take one thread however many wait.
+    fn scout_in_turn(self: &Arc<Self>, errand: Errand) {
+        let mut next = {
+            let mut waiting = self.long_errands.lock();
+            if let Some(waiting) = &mut *waiting {
+                return waiting.push_back(errand);
+            }
+            *waiting = Some(VecDeque::new());
+            Some(errand)
+        };
+        while let Some(errand) = next {
+            if !self.shared.is_closing() {
+                errand.scout(&self.shared, usize::MAX);
+            }
+            self.end_errand(&errand);
+            let mut waiting = self.long_errands.lock();
+            next = waiting.as_mut().and_then(VecDeque::pop_front);
+            waiting.take_if(|_| next.is_none());
+        }
     }
 
     fn end_errand(self: &Arc<Self>, errand: &Errand) {
