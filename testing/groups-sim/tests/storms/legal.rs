@@ -446,9 +446,10 @@ fn a_range_delete_preserves_many_pages_from_the_disk_and_what_its_own_batch_has_
 
 #[test]
 fn other_commits_pass_one_whose_long_range_is_being_read_and_it_misses_none_of_theirs() {
-    for is_for_all in [false, true] {
+    // Small values stay in memory, where nothing but its length keeps a range from the order stage.
+    for (is_for_all, size) in [(false, 0), (true, 0), (false, 1000), (true, 1000)] {
         let (mut storm, mut legal) = held();
-        let put = |all: Commit, it: u32| all.put(1, format!("{it:04}"), vec![b'v'; 1000]);
+        let put = |all: Commit, it: u32| all.put(1, format!("{it:04}"), vec![b'v'; size]);
         let is_old = |it: &u32| it % 500 < 3 || it % 500 == 20;
         legal.must(&mut storm, (0..3000).filter(is_old).fold(Commit::new(), put));
         let rest = (0..3000).filter(|it| !is_old(it)).fold(Commit::new(), put);
