@@ -255,6 +255,8 @@ These changed after 4c06cdf3, and were read in the same way.
 
 Two tests in the node's `failover.rs` now force their setups, and assert what they did. One freezes the old nodes until its client has the new map, since they could answer first, and makes its clients after the first map. The other starts its two streams in turn, since they could share one barrier. On crowded cores the first still failed 3 of 500 runs. The one that was read had its first commit refused, before any recreation, since the client took a mock node for a stranger. That is not traced.
 
+Each test in `python/tests` that sends SIGSTOP, and one in `typescript/test`, now waits until the process has stopped (1888). The two tests and the script that fork under gevent first install its handler for SIGCHLD (1887). Their assertions, limits and workloads are as they were.
+
 ## With level 6
 
 Running nodes of 0.5.0 are now refused, so the tests that needed one beside this build changed.

@@ -20,7 +20,7 @@ import pytest
 import shardroot
 
 from harness.clock import Clock
-from harness.launch import Launcher, free_addrs, poll, system
+from harness.launch import Launcher, free_addrs, pause, poll, system
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 SHARDROOT = os.environ["SHARDROOT"]
@@ -97,6 +97,9 @@ class Cluster:
 
     def signal(self, addr, how):
         os.kill(self.nodes[addr]["pid"], how)
+
+    def pause(self, addr):
+        pause(self.nodes[addr]["pid"])
 
     def resume(self, addr):
         with suppress(ProcessLookupError):

@@ -10,6 +10,8 @@ import pytest
 from conftest import Node, serve_proxy
 from shardroot import Commit, Unavailable
 
+from harness.launch import pause
+
 
 @pytest.mark.parametrize("outage", ["pause", "restart"])
 def test_a_wait_does_not_make_seq_at_late(processes, tmp_path, connect, clock, outage):
@@ -22,7 +24,7 @@ def test_a_wait_does_not_make_seq_at_late(processes, tmp_path, connect, clock, o
     client.commit(Commit().put(1, "new", ""))
     time.sleep(0.3)
     if outage == "pause":
-        node.process.send_signal(signal.SIGSTOP)
+        pause(node.process.pid)
         back = threading.Timer(2, node.process.send_signal, [signal.SIGCONT])
     else:
         node.stop(signal.SIGTERM)

@@ -1,7 +1,6 @@
 """Commits that tasks make together share a stream, and stay independent and exactly-once."""
 
 import asyncio
-import signal
 import threading
 
 import grpc
@@ -151,7 +150,7 @@ def test_groups_apply_once_while_leaders_are_killed_and_paused(processes, tmp_pa
             for _ in range(200):
                 tasks.create_task(count())
             await asyncio.to_thread(cluster.kill_and_restart, await leader_after_more())
-            cluster.signal(paused := await leader_after_more(), signal.SIGSTOP)
+            await asyncio.to_thread(cluster.pause, paused := await leader_after_more())
             await leader_after_more()
             cluster.resume(paused)
             await leader_after_more()

@@ -1,7 +1,6 @@
 """`Idempotency-Key`, through two real gateways."""
 
 import json
-import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +10,8 @@ import pytest
 
 from conftest import SHARDROOT, Cluster, Processes, eventually, run
 from gateways import JSON, Gateway
+
+from harness.launch import pause
 
 POST = [{"op": "append", "lane": "c", "prefix": "m/", "value": "hi"}]
 DOOR = {"lane": "c", "key": "door"}
@@ -43,12 +44,6 @@ def command(pool, *args):
 
 def keys(pool, group):
     return [it["key"] for it in command(pool, "dump", "--group", group) if "key" in it]
-
-
-def stop(gateway):
-    """Its threads run on until one has taken the signal, so this waits for that."""
-    gateway.process.send_signal(signal.SIGSTOP)
-    os.waitpid(gateway.process.pid, os.WUNTRACED)
 
 
 def verdict(answer):
@@ -95,7 +90,7 @@ def test_concurrent_attempts_apply_once_and_show_no_record(pool, group, apply):
 def test_a_conflict_shuts_out_an_attempt_that_is_still_on_its_way(pool, group, apply):
     guarded, paused = {"if": [{**DOOR, "absent": False}]}, pool.gateways[1]
     body = json.dumps({"group": group, "ops": POST, **guarded})
-    stop(paused)
+    pause(paused.process.pid)
     try:
         early = paused.open("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "k"})
         told = verdict(apply(POST, "k", **guarded))
@@ -118,7 +113,7 @@ def test_a_gateway_that_has_stood_still_sends_on_no_try_that_has_waited(pool, gr
     paused, body = pool.gateways[1], json.dumps({"group": group, "ops": POST})
     accepted = paused.open("GET", "/livez", None, {})
     accepted.getresponse().read()
-    stop(paused)
+    pause(paused.process.pid)
     try:
         accepted.request("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "a"})
         waiting = paused.open("POST", "/v1/apply", body, JSON | {"Idempotency-Key": "b"})

@@ -10,6 +10,8 @@ from conftest import DIRECT, SHARDROOT, Node, eventually, run
 from shardroot import Commit, Conflict, Identity, Refused, Unknown
 from shardroot.v1 import commit_pb2, node_pb2
 
+from harness.launch import pause
+
 PAY = Commit().add(0, "paid", 100)
 
 
@@ -60,7 +62,7 @@ def test_finding_out_under_your_own_identity_passes_no_later_commit(node, connec
 def test_another_store_does_not_refuse_what_may_be_saved(node, processes, tmp_path, connect):
     hasty = connect(node.addr, timeout=5)
     hasty.commit(Commit().put(0, "k", "v"))
-    node.process.send_signal(signal.SIGSTOP)
+    pause(node.process.pid)
     try:
         with pytest.raises(Unknown) as unknown:
             eventually(lambda: not hasty.commit(PAY))

@@ -1,34 +1,41 @@
 """A client beside forks, signals, greenlets and the end of its process. Each runs as a program."""
 
+import os
 import sys
 import textwrap
+from pathlib import Path
 
 import pytest
 
 from conftest import run
 
 GEVENT = "from gevent import monkey; monkey.patch_all()\n"
+# Otherwise gevent listens only after its first fork, and misses a child that has ended by then.
+FORKING_GEVENT = GEVENT + "__import__('gevent').get_hub().loop.install_sigchld()\n"
 EVENTLET = "import eventlet; eventlet.monkey_patch()\n"
 PRELUDE = """
 import asyncio, os, signal, subprocess, sys, threading, time
+from harness.launch import pause
 from shardroot import AsyncClient, Client, Commit
 ADDR, NODE, COUNT = sys.argv[1], int(sys.argv[2]), Commit().add(0, "n", 1)
 def background(work):
     (thread := threading.Thread(target=work, daemon=True)).start()
     return thread
 """
+TESTING = Path(__file__).parents[2] / "testing"
 
 
 @pytest.fixture
 def program(node):
     def program(text, first=""):
         code = first + PRELUDE + textwrap.dedent(text)
-        return run(sys.executable, "-c", code, node.addr, str(node.process.pid)).split()
+        env = os.environ | {"PYTHONPATH": str(TESTING)}
+        return run(sys.executable, "-c", code, node.addr, node.process.pid, env=env).split()
 
     return program
 
 
-@pytest.mark.parametrize("first", ["", GEVENT])
+@pytest.mark.parametrize("first", ["", FORKING_GEVENT])
 def test_children_may_use_or_close_an_inherited_client_while_their_parent_does(program, first):
     text = """
     client, seqs, fed, parent = Client(ADDR), [], [], os.getpid()
@@ -111,7 +118,7 @@ def test_a_forked_child_reads_again_what_was_under_way_and_repeats_no_commit(pro
         except shardroot.Error:
             return "forked"
     (client := Client(ADDR)).info()
-    os.kill(NODE, signal.SIGSTOP)
+    pause(NODE)
     saved, read = gevent.spawn(commit), gevent.spawn(client.get, 0, "other")
     gevent.sleep(0)
     child = os.fork()
@@ -121,7 +128,7 @@ def test_a_forked_child_reads_again_what_was_under_way_and_repeats_no_commit(pro
     print(saved.get(), read.get(), flush=True)
     print(client.get(0, "n").value.decode()) if child else os._exit(0)
     """
-    assert program(text, GEVENT) == ["forked", "None", "1", "None", "1"]
+    assert program(text, FORKING_GEVENT) == ["forked", "None", "1", "None", "1"]
 
 
 @pytest.mark.parametrize("first", [GEVENT, EVENTLET])
@@ -131,7 +138,7 @@ def test_green_threads_are_woken_at_once_and_leave_nothing_behind(program, first
     shardroot._green.LOOK_SECONDS = 1000
     client, seqs = Client(ADDR), []
     client.info()
-    os.kill(NODE, signal.SIGSTOP)
+    pause(NODE)
     count = lambda: seqs.extend(client.commit(COUNT).seq for _ in range(5))
     counters = [background(count) for _ in range(50)]
     os.kill(NODE, signal.SIGCONT)
@@ -187,7 +194,7 @@ def test_greenlets_wait_side_by_side(program):
     import gevent
     client = Client(ADDR)
     gevent.spawn(list, client.watch(client.info().cursor))
-    os.kill(NODE, signal.SIGSTOP)
+    pause(NODE)
     commits = [gevent.spawn(client.commit, COUNT) for _ in range(2000)]
     gevent.spawn(os.kill, NODE, signal.SIGCONT)
     print(len({it.get().seq for it in commits}), len(os.listdir("/proc/self/fd")) < 50)
@@ -199,7 +206,7 @@ def test_ctrl_c_ends_a_wait_and_its_commit_stays_before_later_ones(program):
     text = """
     client = Client(ADDR, timeout=600)
     client.commit(COUNT)
-    os.kill(NODE, signal.SIGSTOP)
+    pause(NODE)
     signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
@@ -264,7 +271,7 @@ def test_an_exception_at_any_bytecode_cancels_the_commit(program, kind):
     async def main():
         global steps
         # The client cannot find the node, so it sends nothing yet.
-        os.kill(NODE, signal.SIGSTOP)
+        pause(NODE)
         client = globals()[KIND](ADDR, timeout=600)
         signal.signal(signal.SIGALRM, leave_wait)
         signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)

@@ -164,7 +164,7 @@ def test_commits_apply_once_while_leaders_are_killed_and_paused(processes, conne
                 cluster.kill_and_restart(client.info().leader)
             go_on()
             leader = client.info().leader
-            cluster.signal(leader, signal.SIGSTOP)
+            cluster.pause(leader)
             go_on()
             cluster.resume(leader)
             go_on()

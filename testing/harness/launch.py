@@ -1,6 +1,7 @@
 """Starts programs, and ends them again."""
 
 import json
+import os
 import random
 import signal
 import socket
@@ -8,6 +9,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from typing import Any, TypeVar
 
 Found = TypeVar("Found")
@@ -53,6 +55,20 @@ def poll(seconds: float, look: Callable[[], Found], step: float = 0.05) -> Found
     while not (found := look()) and time.monotonic() <= deadline:
         time.sleep(step)
     return found
+
+
+def pause(pid: int) -> None:
+    """Returns once all its threads have stopped. They run on until one has taken the signal."""
+
+    def runs(thread: Path) -> bool:
+        try:
+            return "State:\tT" not in (thread / "status").read_text()
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    os.kill(pid, signal.SIGSTOP)
+    if not poll(60, lambda: not any(map(runs, Path(f"/proc/{pid}/task").iterdir())), 0.001):
+        raise TimeoutError(f"process {pid} has not stopped")
 
 
 def free_addrs(count: int) -> list[str]:

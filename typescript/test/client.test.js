@@ -3,7 +3,7 @@ import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { Client, Commit, Conflict, covers, Denied, Invalid, Unknown } from "shardroot";
-import { connect, folder, run, serve, start, swallow } from "./nodes.js";
+import { connect, folder, pause, run, serve, start, swallow } from "./nodes.js";
 
 const count = () => new Commit().add(0, "n", 1);
 const texts = (page) => page.entries.map((it) => `${it.value}`);
@@ -142,7 +142,7 @@ test("an unknown commit is found out by its identity, and applies once", async (
 
 test("an aborted commit that was never sent does not apply", async (t) => {
   const { addr, child } = await serve(t);
-  child.kill("SIGSTOP");
+  await pause(child);
   const [client, stop] = [connect(t, addr), new AbortController()];
   const aborted = client.commit(count(), { signal: stop.signal });
   stop.abort();

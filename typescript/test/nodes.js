@@ -2,11 +2,12 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createConnection, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "shardroot";
 
 const top = mkdtempSync(join(tmpdir(), "shardroot-"));
@@ -58,4 +59,10 @@ export function connect(test, addrs, settings) {
   const client = new Client(addrs, settings);
   test.after(() => client.close());
   return client;
+}
+
+/** Its threads run on until one has taken the signal, so this waits for that. */
+export async function pause(child) {
+  child.kill("SIGSTOP");
+  while (!readFileSync(`/proc/${child.pid}/status`, "utf8").includes("State:\tT")) await sleep(1);
 }

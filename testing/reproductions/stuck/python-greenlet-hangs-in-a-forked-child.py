@@ -22,6 +22,7 @@ def follow():
 feed = gevent.spawn(follow)
 while not heard:
     gevent.sleep(0.01)
+gevent.get_hub().loop.install_sigchld()  # Or it may miss the end of its first child.
 if child := os.fork():
     os.waitpid(child, 0)
 else:
