@@ -12,3 +12,5 @@ Found by: the tester of rights and bad input
 **Test.** `only_a_caller_who_may_write_every_group_is_heard_against_a_leader`, and secure/reader-of-one-group-deposes-the-leader.
 
 **Cost.** If a leader's peers reach it, and all the callers that cannot are readers or limited to groups, it keeps its place. A gateway or any backend is heard.
+
+**A second reader** found that the fix closes the hole, and that its cost breaks the manual's promise of a handover. That is bug 1891.

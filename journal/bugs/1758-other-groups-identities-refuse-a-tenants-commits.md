@@ -10,3 +10,5 @@ Found by: the tester of rights and bad input
 **Tried.** The twin was given a say only over the very commits that it had saved or judged. The script then held, but a refused commit could apply, which is bug 1876 and worse. So that was undone. [The decision](../network/what-a-tenant-may-affect.md) has the options.
 
 **Test.** secure/other-groups-identities-refuse-a-tenants-commits, which is expected to fail.
+
+**A second reader** agrees that no rule is safe with what a store records today, but not that no safe fix exists. It needs a new record, and would help only names that are first used after the upgrade. See [the second reading](../network/what-a-tenant-may-affect.md#a-second-reading).

@@ -10,3 +10,5 @@ Found by: the attempt at 1758, of which this is the hardest part
 **Tried.** Running it would apply such a retry twice. A record for each name and group has no bound, and a filter of groups for each name is full for any backend. [The decision](../network/what-a-tenant-may-affect.md) has the options.
 
 **Test.** secure/namesakes-dropped-receipts-leave-a-tenants-commit-unknown, which is expected to fail.
+
+**A second reader** agrees that no rule is safe with what a store records today, but not that no safe fix exists. It needs a new record, and would help only names that are first used after the upgrade. See [the second reading](../network/what-a-tenant-may-affect.md#a-second-reading).

@@ -12,3 +12,5 @@ Found by: the tester of the callers' fixes
 **Test.** `a_strangers_commits_that_wait_for_their_name_take_no_room_from_other_callers`, and stuck/one-callers-waiting-id-still-holds-up-a-gateways-other-callers.
 
 **Cost.** A range can hold twice its queue's bytes.
+
+**A second reader** found no fault in the accounting, and the script holds. With a full queue for the dead range and another that stands aside, other callers' small commits and reads passed. Their large commits did not, which is bug 1892.

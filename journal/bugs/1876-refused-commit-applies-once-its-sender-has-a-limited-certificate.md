@@ -12,3 +12,5 @@ Found by: the tester of the callers' fixes, before any release had it
 **Test.** `a_commit_that_was_passed_does_not_run_once_its_sender_is_confined`, and lose/refused-commit-applies-once-its-sender-has-a-limited-certificate.
 
 **Cost.** Bug 1758.
+
+**A second reader** read how a twin is asked, and found no gap. The script holds. No new case was run.

@@ -12,3 +12,5 @@ Found by: the tester of the callers' fixes, before any release had it
 **Test.** `test_callers_that_have_given_up_keep_no_other_out`, and stuck/callers-that-gave-up-fill-a-gateway-in-one-partitions-outage.
 
 **Cost.** In such a crowd, a caller that half-closes may get no answer, as in 0.6.0.
+
+**A second reader** ran the script, which holds, also if each caller pipelines a second request. Large commits that were given up still fill the gateway's memory, which is bug 1892. Feeds count toward a crowd, so many of those also cost a caller that half-closes its answer. That was read, and not run.

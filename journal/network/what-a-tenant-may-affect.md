@@ -39,3 +39,26 @@ A confined name has a twin, so that a sender which changes certificates keeps it
 | The leader remembers the pairs of its own term | It covers only identities with `born` |
 
 **What is left to try.** A limited certificate could say that it inherits no names, so that it needs no twin. That is a new kind of grant.
+
+## A second reading
+
+A second reader, who wrote none of this, checked both arguments. None of the designs below was built.
+
+**1752: no choice of whom to believe keeps both promises.** A tenant can drop its own packets, so to every node a liar looks like one that is cut off. On a quiet partition, a rule that moves the leader for one moves it for the other. Evidence from other callers only narrows the gap, since one that holds a `born` may have no connection at all.
+
+The price is a broken promise, so it is now bug 1891, with a script. The table leaves out the designs that change the cure:
+
+| Design | What it keeps | What it needs |
+|---|---|---|
+| A follower relays the requests of a caller that has lost the leader | The caller is served, and a liar moves nothing. There is no handover, so this keeps the promise's purpose and not its words | The leader must check the caller's rights through a peer. A new message |
+| A planned handover keeps `born` | Both promises, but for a short pause that a liar can cause | The heir must get the verdicts that were never saved. Such handovers must not use up the patience for real sickness |
+
+**1758 and 1854: the argument holds only for today's records.** The two histories do look the same, so undoing the first fix was right. For names that 0.6.0 has used, the facts are gone and no fix is possible.
+
+It does not show that new names cannot be fixed. The first row rejects a record for each name and group because the table of names is in memory. That record could be on disk with its group, and move with it:
+
+- It holds the highest number that the name has used in that group, whether saved or refused. It is durable before the answer.
+- The twin has a say only over numbers up to that. So 1876's number 5 stays refused, while a namesake in another group runs.
+- The receipt of a twin's commit is dropped, but this record is not, so it settles 1854 too.
+
+It costs a write for each commit under a caller's own name, a new format, and rules for erasure and expiry. The bug costs one tenant an error until it takes another name. So leaving both open is a fair trade, and not a necessity. The grant that inherits no names is cheaper, but is safe only if the operator's claim is true.
