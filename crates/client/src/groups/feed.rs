@@ -227,8 +227,9 @@ impl Nodes {
             let first = chunks.message().await?.and_then(|first| first.sight);
             Ok((first.ok_or(Error::Unavailable("the snapshot ended".into()))?, chunks))
         };
-        let (opened, turn) =
-            route.fleet.snapshots.open(route.partition, route.stream(true, open)).await;
+        // It is large, and an unoptimized build copies it onto the stack at each level.
+        let opening = Box::pin(route.stream(true, open));
+        let (opened, turn) = route.fleet.snapshots.open(route.partition, opening).await;
         let (sight, chunks) = opened?;
         let first = self.deeds(route.partition, sight);
         if let Ok(Answer::Deeds { seq, deeds, .. }) = &first {
