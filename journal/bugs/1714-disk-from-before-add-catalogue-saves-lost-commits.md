@@ -7,7 +7,7 @@ Found by: the tester of the stated limits
 
 **Cause.** Its map had no catalogue, so it asked nobody.
 
-**Fix.** A cluster's lone node that knows of no catalogue listens for two seconds as it starts, and asks the first partition meanwhile. The catalogue's nodes call that partition twice a second while the cluster has a lone node. A grown partition's peers call all the time.
+**Fix.** A cluster's lone node that knows of no catalogue listens for two seconds as it starts. The catalogue's nodes call each lone node once a second ([1895](1895-old-lone-disk-serves-beside-a-catalogue-that-is-up.md)). A grown partition's peers call all the time.
 That first made a node ask for `cluster confirm` if `add-catalogue` came within those seconds, as `wrong/earlier-catalogue-answers-for-a-later-one` showed. The command now waits for such a start.
 If none of them runs, the bug remains, as [1856](1856-disk-from-before-add-catalogue-saves-lost-commits.md).
 

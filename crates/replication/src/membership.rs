@@ -376,12 +376,7 @@ impl Membership {
         if let Some(id) = self.to_demote(&health).or_else(|| self.to_promote(&health)) {
             return Some(self.with(|seat| seat.voter ^= seat.id() == id));
         }
-        // A standby is a copy that a takeover counts on, until its successor is one too.
-        let is_spent = |id| {
-            !self.is_standby(id)
-                || health(id) == Health::Away
-                || self.are_new_standbys_ready(&health)
-        };
+        let is_spent = |id| !self.is_standby(id) || self.can_drop_standby(id, &health);
         let gone = self.seats.iter().find(|it| it.leaving && !it.voter && is_spent(it.id()))?.id();
         let mut next = self.clone();
         next.remove(gone);

@@ -58,10 +58,15 @@ impl Membership {
         self.seats.iter().filter(|seat| self.is_standby(seat.id()))
     }
 
-    /// Whether the successors of the standbys that are leaving keep pace. They were added last.
-    pub fn are_new_standbys_ready(&self, health: &impl Fn(NodeId) -> Health) -> bool {
+    /// Whether a takeover no longer counts on the leaving standby `id`. That it is away is not enough:
+    /// so are all of them while the link is down.
+    pub fn can_drop_standby(&self, id: NodeId, health: &impl Fn(NodeId) -> Health) -> bool {
         let (leaving, staying): (Vec<_>, Vec<_>) = self.standby_seats().partition(|it| it.leaving);
-        staying.iter().rev().take(leaving.len()).all(|seat| health(seat.id()).keeps_pace())
+        let fit = Vec::from_iter(staying.iter().map(|seat| health(seat.id()).keeps_pace()));
+        // The successors were added last.
+        fit.iter().rev().take(leaving.len()).all(|&it| it)
+            || (health(id) == Health::Away
+                && fit.iter().filter(|&&it| it).count() >= ENOUGH_STANDBYS)
     }
 
     /// With `new` as its standbys, under `order`.

@@ -56,7 +56,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
         ended = &mut store => ended,
         never = notes::keep(shared, seat) => match never {},
         never = gossip::run(shared, seat) => match never {},
-        never = lone_listing::call_first(shared, seat) => match never {},
+        never = lone_listing::call_all(shared, seat) => match never {},
         never = level::keep(shared, seat) => match never {},
         never = gossip::seek_witness(shared, seat) => match never {},
     }

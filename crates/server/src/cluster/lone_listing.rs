@@ -114,15 +114,13 @@ pub async fn await_leave(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String
     }
 }
 
-/// Gives a catalogue or a peer that this disk has never heard of the time to [call](call_first).
+/// Gives a catalogue or a peer that this disk has never heard of the time to [call](call_all).
 async fn listen(shared: &Arc<Shared>, seat: &Seat) {
+    let mut digests = shared.map.digest.subscribe();
     let hear = async {
-        while let map = shared.map.load()
-            && catalogue::find(&map, seat).is_none()
-        {
+        while catalogue::find(&shared.map.load(), seat).is_none() {
             shared.show_closed("it is starting, and listens for news of its cluster".into());
-            greet_first(shared, seat).await;
-            sleep(RETRY / 2).await;
+            digests.changed().await.ok();
         }
     };
     tokio::select! {
@@ -132,25 +130,17 @@ async fn listen(shared: &Arc<Shared>, seat: &Seat) {
     }
 }
 
-/// On a node of the catalogue: keeps the first partition told, while any partition is a lone node. Every
-/// map names that one, however old it is, so a lone node that starts hears the news there.
-pub async fn call_first(shared: &Arc<Shared>, seat: &Seat) -> ! {
+/// On a node of the catalogue: compares maps with every lone node, twice in the time that one listens.
+pub async fn call_all(shared: &Arc<Shared>, seat: &Seat) -> ! {
     if seat.partition != map::CATALOGUE {
         std::future::pending().await
     }
     loop {
-        if map::live(&shared.map.load()).any(|it| it.hosts.len() == 1) {
-            greet_first(shared, seat).await;
-        }
-        sleep(LISTENING / 4).await;
+        let map = shared.map.load();
+        let lone = map::live(&map).filter(|it| it.hosts.len() == 1).flat_map(|it| &it.hosts);
+        let calls = join_all(lone.map(|host| gossip::exchange(shared, seat, &host.addr)));
+        tokio::join!(timeout(LISTENING / 2, calls), sleep(LISTENING / 2)).0.ok();
     }
-}
-
-async fn greet_first(shared: &Arc<Shared>, seat: &Seat) {
-    let hosts = map::live(&shared.map.load()).next().map(|it| it.hosts.clone()).unwrap_or_default();
-    let others = hosts.iter().filter(|host| host.id != seat.id);
-    let calls = others.map(|host| gossip::exchange(shared, seat, &host.addr));
-    timeout(LISTENING / 2, join_all(calls)).await.ok();
 }
 
 /// Ends the wait for leave, unless the map shows a growth. False if the node is not in it.

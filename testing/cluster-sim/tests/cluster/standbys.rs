@@ -177,17 +177,23 @@ fn standbys_that_are_dropped_learn_of_it_and_need_not_answer() {
 }
 
 #[test]
-fn a_standby_stays_until_its_successor_keeps_pace_or_it_is_away() {
+fn a_standby_stays_until_its_successor_keeps_pace_or_two_others_outlive_it() {
     let mut cluster = Cluster::created(12);
     let [old, dying, _] = cluster.add_standbys();
     let new = [old, dying].map(|it| crate::replacements::begin_to_replace(&mut cluster, it));
     cluster.network.west.extend(new);
-    cluster.run_for(ms(20_000));
+    cluster.run_for(ms(10_000));
+    [old, dying].into_iter().for_each(|node| cluster.network.isolate(node));
+    cluster.run_for(ms(8000));
+    cluster.network.heal();
+    cluster.wait_for("a leader", |it| it.leader().is_some());
     assert!([old, dying].iter().all(|node| cluster.member_nodes().contains(node)));
     cluster.kill(dying);
-    cluster.wait_for("the dead one's removal", |it| !it.member_nodes().contains(&dying));
-    assert!(cluster.member_nodes().contains(&old));
-    new.into_iter().for_each(|node| cluster.start(node));
+    cluster.start(new[1]);
+    cluster.wait_for("the dead one's removal", |it| {
+        it.leader().is_some() && !it.member_nodes().contains(&dying)
+    });
+    cluster.start(new[0]);
     cluster.wait_for("the other's", |it| !it.member_nodes().contains(&old));
     cluster.finish();
 }

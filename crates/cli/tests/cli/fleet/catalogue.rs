@@ -396,21 +396,21 @@ fn the_check_fails_while_a_recovered_catalogue_lacks_a_partition_s_list() {
 
 #[test]
 fn a_lone_disk_from_before_the_catalogue_hears_of_it_before_it_serves() {
-    let mut rig = Rig::blank(1, &["--shards=8"]);
-    rig.init(1, 1).run().success();
-    rig.kill(0);
+    let mut rig = Rig::blank(2, &["--shards=8"]);
+    rig.init(2, 1).run().success();
+    rig.kill(1);
     // Only the map goes back, in place, so the directory does not pass for a copy.
-    let maps = ["map", "map.spare"].map(|name| rig.path(0).join(name));
+    let maps = ["map", "map.spare"].map(|name| rig.path(1).join(name));
     let old = maps.each_ref().map(|file| fs::read(file).unwrap());
-    rig.start(0);
+    rig.start(1);
     rig.add_catalogue();
-    rig.kill(0);
+    (0..2).for_each(|machine| rig.kill(machine));
     maps.iter().zip(old).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     // The node left can tell it, but has no quorum to give it leave.
     CATALOGUE[1..].iter().for_each(|&machine| rig.kill(machine));
-    rig.start(0);
+    rig.start(1);
     eventually("it waits for leave", || {
-        let node = ask(&rig, 0, async |mut it| it.describe(pb::DescribeRequest::default()).await);
+        let node = ask(&rig, 1, async |mut it| it.describe(pb::DescribeRequest::default()).await);
         let node = node.ok()?.into_inner();
         assert_ne!(node.role(), pb::Role::Leader);
         node.detail.contains("the catalogue does not answer").then_some(())

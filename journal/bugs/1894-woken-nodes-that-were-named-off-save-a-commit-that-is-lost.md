@@ -1,0 +1,15 @@
+# 1894. Suspended nodes that were named with `--off` save commits that are lost, if all who could renew their lease wake together
+
+Status: open
+Found by: the tester of the regions' fixes
+
+**How it showed.** In one case the survivor had been replaced, and all three members slept. In the other two zones slept, each with a voter and a node of the catalogue, and both were recovered in the third. The sleepers woke, reached only one another and a client, and confirmed commits.
+
+**Cause.** A [paused node](../replication/pauses.md) gives its lease up. All members' answers, or a quorum of the old catalogue, then give it a new one.
+
+**Fix.** None. Take the same pause with no recovery: three members sleep while the catalogue is out of reach, or two zones sleep while the third is dead. The sleepers hear exactly the same as they wake, and must serve, since a partition that has all its members never waits for the catalogue, and a lost zone stops nothing.
+So to close this, every pause of a whole partition would have to wait for the catalogue, and every pause of the catalogue for all three of its nodes or an operator. That was not built. The manual briefly called any suspended machine safe to name, which no release said, and now gives these two cases.
+
+**Test.** `lose/woken-nodes-that-were-named-off-save-a-commit-that-is-lost`, and with `zones`. Both are expected to fail.
+
+**Cost.** None.
