@@ -73,6 +73,7 @@ The time is known only when the commit is ordered, and an append takes no blanks
 
 Keys must outlive `erase`, and must not outlive `erase` and `load` (bug 1726). Only `load` knows the moment, as its dump's `seq`.
 A mark that turns later records into errors would do for one restore, and be wrong after two. To end all keys would apply earlier commits twice. So a node deletes just the later ones.
+That was wrong after two as well, if the second went forward (bug 1882). Each deleted record now leaves the span of `seq`s in which it counted.
 
 ## What those three cost
 

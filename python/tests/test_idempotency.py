@@ -132,9 +132,9 @@ def test_a_commit_that_changes_nothing_stores_no_key(apply):
     put = [{"op": "put", **DOOR, "value": ""}]
     seq = apply(put)[1]["seq"]
     assert apply([], "k")[1]["seq"] == seq
-    assert apply(put, "k", skip_unchanged=True)[0] == 400
     assert apply([], "k", **{"if": [{**DOOR, "absent": True}]})[0] == 409
     assert apply(POST, "k")[1]["seq"] == apply(POST, "k")[1]["seq"] == seq + 1
+    assert apply(put, "skips", skip_unchanged=True)[0] == 400
 
 
 def test_a_key_is_for_one_commit_of_one_group(pool, apply):

@@ -12,27 +12,27 @@
 //! 4. No attempt outlives the record: see [`TRY_LASTS`].
 //! 5. A record goes when its commit is [taken back](TakeBack). Its letters have stubs.
 
+mod take_back;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use ring::digest::{self, SHA256};
-use shardroot_types::once::{self, Fate};
+use shardroot_types::once::{self, DIGEST_DIGITS, Fate};
 use shardroot_types::{
-    Ahead, Blank, Cause, Commit, CommitError, Condition, Conflict, Expect, Fill, Group, Item, Op,
-    Outcome, Page, Place, Receipt, Result as Found, Scan, Seq,
+    Ahead, Blank, Cause, Commit, CommitError, Condition, Conflict, Expect, Fill, Group, Op,
+    Outcome, Place, Receipt, Seq,
 };
 
+pub use self::take_back::TakeBack;
 use crate::keys::{self, Copy};
-use crate::{Position, post, timers};
+use crate::{Position, timers};
 
 /// An attempt sends nothing once it is this old. A record [lasts](once::LIFE) a minute longer than is
 /// promised, and the rest of that is for the sockets of a gateway and a node. Each drops what has waited
 /// in those while it stood still, and a node drops a caller that does.
 pub const TRY_LASTS: Duration = Duration::from_secs(30);
 
-const DIGEST_DIGITS: usize = 16;
-/// The most records that one commit takes back.
-const PAGE: usize = 4096;
 const SKIPS: &str = "a commit with an idempotency key cannot have `skip_unchanged`, since one that changes \
                      nothing would save no key, and an earlier try could then still apply: leave out one of them";
 
@@ -59,8 +59,11 @@ impl Attempt {
         let why = match (&commit.group, &commit.id) {
             (None, _) => "an idempotency key needs a group: in a plain partition, give an `id`",
             (_, Some(_)) => "give an idempotency key or an `id`, not both",
-            _ if commit.skip_unchanged => SKIPS,
-            _ => return Ok(Self { commit, key, step: Step::Run }),
+            _ => {
+                // A leader of release 0.6.0 would run it.
+                let record = |why| Step::Record(CommitError::Invalid(why));
+                return Ok(Self { step: flaw_of(&commit).map_or(Step::Run, record), commit, key });
+            }
         };
         Err(CommitError::Invalid(why.into()))
     }
@@ -154,26 +157,30 @@ impl Attempt {
     }
 }
 
-/// Takes the key from a caller's `commit`, with the fate that it is to record in place of running.
-pub(crate) fn take(commit: &mut Commit) -> Result<Option<(Bytes, Bytes)>, String> {
+/// Why `commit` is invalid, where release 0.6.0 may have saved it. So only a lack of a record makes it so.
+fn flaw_of(commit: &Commit) -> Option<String> {
+    commit.check_timers().err().or_else(|| commit.skip_unchanged.then(|| SKIPS.into()))
+}
+
+/// Takes the key from a caller's `commit`, with the fate that it is to record in place of running, and
+/// any flaw that keeps it from running.
+pub(crate) fn take(commit: &mut Commit) -> Result<Option<(Bytes, Bytes, String)>, String> {
     let last = commit.conditions.pop_if(|it| matches!(it.expect, Expect::Once(_)));
     let Some(Condition { key, expect: Expect::Once(fate), .. }) = last else { return Ok(None) };
     if !(1..=once::KEY_BYTES).contains(&key.len()) {
         return Err(format!("an idempotency key has 1 to {} bytes", once::KEY_BYTES));
     }
-    if commit.skip_unchanged {
-        return Err(SKIPS.into());
-    }
-    if fate.len() > once::FATE_BYTES || fate.starts_with(once::SAVED.as_bytes()) {
+    if fate.len() > once::FATE_BYTES || fate.first().is_some_and(|it| !it.is_ascii_lowercase()) {
         return Err("`once` is empty, or names the part of its commit that had a conflict".into());
     }
-    Ok(Some((key, fate)))
+    let flaw = fate.is_empty().then(|| flaw_of(commit)).flatten();
+    Ok(Some((key, fate, flaw.unwrap_or_default())))
 }
 
 /// Puts that back into `commit`, which now has the keys of `copy`, and has this `digest`.
 pub(crate) fn place(
     (copy, group, position): (Copy, &Group, Position),
-    (key, fate): (Bytes, Bytes),
+    (key, fate, flaw): (Bytes, Bytes, String),
     digest: u64,
     commit: &mut Commit,
 ) {
@@ -188,7 +195,7 @@ pub(crate) fn place(
         let blanks = [Blank::of_value(value.len(), Fill::Ahead)].into();
         (!commit.ops.is_empty()).then(|| Op::PutWith { shard, key: key.clone(), value, blanks })
     } else {
-        (commit.conditions, commit.ops) = Default::default();
+        (commit.conditions, commit.ops, commit.skip_unchanged) = Default::default();
         Some(Op::Put { shard, key: key.clone(), value: [&digest[..], &fate].concat().into() })
     };
     if let Some(record) = record {
@@ -196,52 +203,9 @@ pub(crate) fn place(
             .ops
             .extend([record, timers::set(copy, &key, None, once::LIFE, commit.ops.len() + 1)]);
     }
-    commit.conditions.push(Condition { shard, key, expect: Expect::Once(digest) });
-}
-
-/// Deletes what a group's position has noted of the commits and letters after some `seq`, once the group
-/// has gone back to that. Their repeats then apply again. A record of any other fate stands.
-pub struct TakeBack {
-    /// What is left of its records' timers, and of its stubs.
-    scans: Vec<Scan>,
-    after: Seq,
-}
-
-impl TakeBack {
-    /// That of the group at `position`, which is back at `after`.
-    pub fn new(copy: Copy, position: Position, after: Seq) -> Self {
-        let prefixes =
-            [timers::queue(copy, (position, &[])), copy.own_key(position, &[], &[post::STUB])];
-        let scans = prefixes.map(|it| Scan::prefix(copy.first_shard, it).limit(PAGE)).into();
-        Self { scans, after }
-    }
-
-    /// The next commit to save, through a function that scans its store.
-    pub fn next(&mut self, scan: impl Fn(Scan) -> Found<Page>) -> Found<Option<Commit>> {
-        while let Some(range) = self.scans.pop() {
-            let (shard, Page { entries, cursor }) = (range.shard, scan(range.clone())?);
-            self.scans.extend(cursor.map(|it| range.resume(it)));
-            let mut commit = Commit::new();
-            for Item { key, value, .. } in entries.into_iter().filter(|it| it.version > self.after)
-            {
-                // A record goes with its timer, which would otherwise cut the next one's life short.
-                if shardroot_types::timers::split(&key).is_some() {
-                    let record = Bytes::from([&key[..keys::group_len(&key)], &value].concat());
-                    let found = scan(Scan::prefix(shard, record.clone()))?.entries;
-                    if !found
-                        .iter()
-                        .any(|it| it.value.get(DIGEST_DIGITS) == once::SAVED.as_bytes().first())
-                    {
-                        continue;
-                    }
-                    commit = commit.delete(shard, record);
-                }
-                commit = commit.delete(shard, key);
-            }
-            if !commit.ops.is_empty() {
-                return Ok(Some(commit));
-            }
-        }
-        Ok(None)
-    }
+    commit.conditions.push(Condition {
+        shard,
+        key,
+        expect: Expect::Once([&digest, flaw.as_bytes()].concat().into()),
+    });
 }

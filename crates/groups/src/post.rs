@@ -15,7 +15,8 @@
 //!
 //! An idempotency key may be used again once its record has gone. So such a letter has its commit's time, on
 //! the clock of that record's timer. One history cannot save it twice within a record's life, so a letter
-//! that comes so soon after its stub's, or before it, is a double.
+//! that comes so soon after its stub's, or before it, is a double. So is a later one, if the last restore of
+//! its group alone has taken the first one's commit back.
 //!
 //! | Own key | Of | Value |
 //! |---|---|---|
@@ -23,7 +24,8 @@
 //! | `pRECEIVER-` | The sender | What has been [`Delivered`]. With none, every letter waits |
 //! | `oPAIRRECEIVER-ID`, `pPAIRRECEIVER-` | Nobody | The same for a sender that was [erased](Letters::disown), at its position |
 //! | `hPOSITION-PAIR-COURSE` | Nobody | The last id of that course that came from the sender at that position |
-//! | `nPAIR-STAMP` | Nobody | A stub: the letter's course, or a keyed one's time |
+//! | `nPAIR-STAMP` | Nobody | A stub: the letter's course, or a keyed one's time. The complement of that one's stamp has its id |
+//! | `k` | Nobody | The `seq` that the group at this position last went back to, at that key's version |
 //! | `mSENDER-REVIVED` | The receiver | A *named* mark, for the letters that release 0.4.0 posted and may deliver |
 //!
 //! Marks and stubs outlast an erasure, so they have only a hash of the two names, `PAIR`. They lie at the
@@ -57,6 +59,7 @@ use crate::{Position, Result, Seat, Translator};
 
 /// What the rest of each kind of key begins with. A search needs the last two to be neighbours.
 const MARK: u8 = b'h';
+pub(crate) const RESTORED: u8 = b'k';
 const NAMED_MARK: u8 = b'm';
 pub(crate) const STUB: u8 = b'n';
 const OUTBOX: u8 = b'o';

@@ -149,10 +149,10 @@ impl Translator {
             let own = post::post(from, copy, (revived, self.author), letter).map_err(blame)?;
             digest.add(14, self.lane(0)?, 0, &name, &own);
         }
-        if let Some((key, fate)) = keyed {
+        if let Some((key, fate, flaw)) = keyed {
             let of_commit = digest.0;
             digest.add(21, self.lane(0)?, 0, &key, &fate);
-            once::place((copy, group, position), (key, fate), of_commit, commit);
+            once::place((copy, group, position), (key, fate, flaw), of_commit, commit);
         }
 
         if let Some(id) = &mut commit.id {

@@ -205,7 +205,8 @@ pub enum Expect {
     /// tenure. This is checked before other conditions, but a retry gets its receipt first.
     Tenure(Seq),
     /// It is the commit's idempotency key, which `Client::commit_keyed` adds. In a store it is that
-    /// one's [record](crate::once), which must be absent, and these bytes are the commit's digest.
+    /// one's [record](crate::once), which must be absent, and these bytes are the commit's digest,
+    /// and then why it is invalid even so, if it is.
     /// This is checked before the caller's conditions.
     Once(Bytes),
     /// It is where a group under a legal hold [keeps](crate::preserved) the values that the commit

@@ -4,18 +4,27 @@
 
 use std::time::Duration;
 
-use crate::{Ahead, Commit, CommitError, Expect, Seq};
+use crate::{Ahead, Cause, Commit, CommitError, Expect, Seq};
 
 /// How long a record lasts. A repeat is promised ten minutes, and may take a while to arrive.
 pub const LIFE: Duration = Duration::from_secs(11 * 60);
 /// The most bytes in a key.
 pub const KEY_BYTES: usize = 255;
+/// The length of a record's digest.
+pub const DIGEST_DIGITS: usize = 16;
 /// The most in a fate.
 pub const FATE_BYTES: usize = 1 + AHEAD_DIGITS;
 /// The length of [`spell_ahead`].
 pub const AHEAD_DIGITS: usize = 30;
 /// What the fate of a saved commit begins with. Its [`spell_ahead`] follows.
 pub const SAVED: &str = "+";
+
+/// A record that a restore has brought back has this before its fate, and then its `seq` in 20 digits.
+const AT_SEQ: &str = "=";
+/// In place of a fate: it was saved, and a load may have taken it back.
+const IN_DOUBT: &str = "?";
+const LOADED_OVER: &str = "it was saved, but an earlier dump has since been loaded over its group: read \
+                           the data, and if it is gone, send it under a new key";
 
 const DECIDED: &str = "its idempotency key was decided at ";
 const REUSED: &str = "this idempotency key was used for another commit of the group: give each \
@@ -45,12 +54,41 @@ impl Commit {
     }
 }
 
-/// A store's verdict on a commit with `digest`, whose key has this `record` at `version`.
-pub fn verdict(digest: &[u8], record: &[u8], version: Seq) -> CommitError {
-    match record.strip_prefix(digest) {
-        Some(fate) => CommitError::Conflict(format!("{DECIDED}{version}: {}", fate.escape_ascii())),
-        None => CommitError::Invalid(REUSED.into()),
+/// A store's verdict on a commit with this [`Expect::Once`], whose key may have a `record` at some version.
+pub fn judge(once: &[u8], record: Option<(&[u8], Seq)>) -> Result<(), CommitError> {
+    let (digest, flaw) = once.split_at(DIGEST_DIGITS.min(once.len()));
+    match record {
+        Some((record, version)) => Err(verdict(digest, record, version)),
+        None if flaw.is_empty() => Ok(()),
+        None => Err(CommitError::Invalid(String::from_utf8_lossy(flaw).into())),
     }
+}
+
+fn verdict(digest: &[u8], record: &[u8], version: Seq) -> CommitError {
+    let Some(fate) = record.strip_prefix(digest) else {
+        return CommitError::Invalid(REUSED.into());
+    };
+    let fate = fate.escape_ascii().to_string();
+    match fate.strip_prefix(AT_SEQ).and_then(|it| it.split_at_checked(20)) {
+        Some((seq, fate)) => CommitError::Conflict(format!("{DECIDED}{seq}: {fate}")),
+        // Its caller is told *unknown*, as of any refusal.
+        None if fate == IN_DOUBT => CommitError::Refused(Cause::Forgotten, LOADED_OVER.into()),
+        None => CommitError::Conflict(format!("{DECIDED}{version}: {fate}")),
+    }
+}
+
+/// The `record` at `version` in a form that any version may have, if its commit was saved.
+pub fn with_its_seq(record: &[u8], version: Seq) -> Option<Vec<u8>> {
+    let (digest, fate) = record.split_at_checked(DIGEST_DIGITS)?;
+    let seq = format!("{AT_SEQ}{version:020}");
+    let is_saved = fate.starts_with(SAVED.as_bytes());
+    let spelled = is_saved.then(|| [digest, seq.as_bytes(), fate].concat());
+    spelled.or_else(|| fate.starts_with(AT_SEQ.as_bytes()).then(|| record.into()))
+}
+
+/// What `record` becomes if its commit may have been taken back.
+pub fn in_doubt(record: &[u8]) -> Vec<u8> {
+    [&record[..DIGEST_DIGITS.min(record.len())], IN_DOUBT.as_bytes()].concat()
 }
 
 /// `ahead`, in a fixed number of digits.
@@ -64,7 +102,7 @@ pub fn spell_ahead(ahead: Ahead) -> String {
 }
 
 impl Fate {
-    /// The one that a [`verdict`] gives, if `error` is such a one.
+    /// The one that [`judge`] gives, if `error` is such a one.
     pub fn in_verdict(error: &CommitError) -> Option<Self> {
         let CommitError::Conflict(message) = error else { return None };
         let (version, fate) = message.strip_prefix(DECIDED)?.split_once(": ")?;

@@ -180,7 +180,7 @@ pub async fn run(
                     rules.begin(&reader, then).await?;
                 }
                 if let Some(seq) = own_seq {
-                    super::load_keys::take_back(&reader, seq).await?;
+                    super::load_keys::take_back(&reader, seq, load.overwrites).await?;
                 }
                 may_end = matches!(next, Ending::Anywhere);
                 ending = next;

@@ -8,12 +8,14 @@ use shardroot_client::{Error, GroupReader};
 use shardroot_store::Seq;
 
 /// The group of `reader` is about to get its own dump of `seq`. If it is empty, that restores it, and
-/// no key may go on saying that a later commit is saved.
-pub async fn take_back(reader: &GroupReader, seq: Seq) -> Result<()> {
-    if pin!(reader.lanes(b"")).try_next().await?.is_some() {
+/// no key may go on saying that a later commit is saved. If it `overwrites` one that is not, nothing shows
+/// how much of those will stay.
+pub async fn take_back(reader: &GroupReader, seq: Seq, overwrites: bool) -> Result<()> {
+    let is_whole = pin!(reader.lanes(b"")).try_next().await?.is_none();
+    if !is_whole && !overwrites {
         return Ok(());
     }
-    let why = match reader.take_back_keys(seq).await {
+    let why = match reader.take_back_keys(seq, is_whole).await {
         Ok(true) => return Ok(()),
         Ok(false) => "its leader runs release 0.6.0".into(),
         Err(Error::Denied(why)) => why,

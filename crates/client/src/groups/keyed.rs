@@ -86,11 +86,16 @@ async fn hear_try(ended: Try, caller: &Caller) -> (Outcome, Option<u32>) {
 
 impl GroupReader {
     /// For a restore of the group to `seq`: ends the idempotency keys of its later commits, so that their
-    /// repeats apply again. It says whether it could, which a leader of release 0.6.0 cannot.
-    pub async fn take_back_keys(&self, seq: Seq) -> Result<bool> {
+    /// repeats apply again, or unless it `is_whole` are *unknown*.
+    /// It says whether it could, which a leader of release 0.6.0 cannot.
+    pub async fn take_back_keys(&self, seq: Seq, is_whole: bool) -> Result<bool> {
         let call = |node: Node, header, group| async move {
-            let request =
-                pb::TakeBackRequest { header: Some(header), group: Some(group), after_seq: seq };
+            let request = pb::TakeBackRequest {
+                header: Some(header),
+                group: Some(group),
+                after_seq: seq,
+                is_whole,
+            };
             match rpc(&node).take_back(request).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(false),
                 done => Ok(done.map(|_| true)?),

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Write;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use shardroot_types::{
 };
 
 use super::book::Book;
-use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, SETBACKS, id_of};
+use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, RESTORED, SETBACKS, id_of};
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
@@ -46,6 +47,8 @@ pub struct Round<'a, F> {
     seen: Seq,
     /// See [`Delivered::setbacks`].
     setbacks: u64,
+    /// The `seq`s that the last restore of the sender alone took back, once a letter has needed them.
+    undone: Range<Seq>,
 }
 
 type Known = HashMap<Bytes, Option<Seq>>;
@@ -93,6 +96,7 @@ impl<F: Fleet> Courier<F> {
             known,
             seen,
             setbacks,
+            undone: 0..0,
         };
         if let Some(found) = found {
             let record: Delivered = records::decode(&found.value)?;
@@ -136,6 +140,11 @@ impl<F: Fleet> Round<'_, F> {
         let opened = letters.entries.into_iter().map(open).collect::<Result<Vec<_>>>()?;
         let last = opened.last().map(|(id, letter)| (letter.course, *id));
         self.learn(opened.iter().flat_map(|it| self.keys_of(&it.1)).flatten().collect()).await?;
+        let has_stub =
+            |letter| self.keys_of(letter)[3].as_ref().is_some_and(|it| self.known[it].is_some());
+        if opened.iter().any(|it| has_stub(&it.1)) {
+            self.undone = self.read_undone().await?;
+        }
         // Only a course's own mark keeps its letters in order.
         for mut rest in opened.chunk_by(|left, right| left.1.course == right.1.course) {
             let mut window = rest.len();
@@ -155,8 +164,19 @@ impl<F: Fleet> Round<'_, F> {
         self.settle(last).await.map(|()| letters.cursor.is_some())
     }
 
-    /// The receiver's mark for `letter`, its named mark and its stub.
-    fn keys_of(&self, letter: &Envelope) -> [Option<Bytes>; 3] {
+    async fn read_undone(&self) -> Result<Range<Seq>> {
+        let (site, Seat { copy, .. }) = self.from;
+        let key = copy.own_key(self.outbox.position(), &[], &[RESTORED]);
+        let get = vec![Read::Get { shard: copy.first_shard, key }];
+        let (_, mut reads) = self.courier.pool.read(site.partition, Some(site.origin), get).await?;
+        Ok(match reply!(reads.answers.pop(), Some(Answer::Value(found)) => found) {
+            Some(found) => records::decode::<Seq>(&found.value)?.saturating_add(1)..found.version,
+            None => 0..0,
+        })
+    }
+
+    /// The receiver's mark for `letter`, its named mark, its stub, and a keyed one's second stub.
+    fn keys_of(&self, letter: &Envelope) -> [Option<Bytes>; 4] {
         let (outbox, copy) = (self.outbox, self.to.1.copy);
         // A first attempt outlives its repeat only through a revival.
         let may_have_double = letter.may_repeat || letter.revived != self.from.1.revived;
@@ -165,24 +185,28 @@ impl<F: Fleet> Round<'_, F> {
             Some(outbox.mark(copy, letter.course)),
             letter.is_named.then(|| outbox.named_mark(copy, letter.revived)).flatten(),
             stamp.map(|it| outbox.stub(copy, it)),
+            letter.keyed.map(|it| outbox.stub(copy, !it.0)),
         ]
     }
 
     /// What `letter` has yet to do at a receiver whose marks and stubs are `known`, if anything.
     fn delivery(&self, known: &Known, id: Seq, letter: &Envelope) -> Option<Delivery> {
-        let [mark, named, stub] = self.keys_of(letter);
+        let [mark, named, stub, last_id] = self.keys_of(letter);
         let known = |key: &Option<Bytes>| key.as_ref().and_then(|key| known[key]);
         if known(&mark) >= Some(id) {
             return None;
         }
         let has_come = known(&named) >= Some(id);
         let is_retry = known(&stub).is_some_and(|earlier| match letter.keyed {
-            Some((_, time)) => time.saturating_sub(earlier) < once::LIFE.as_micros() as u64,
+            Some((_, time)) => {
+                time.saturating_sub(earlier) < once::LIFE.as_micros() as u64
+                    || known(&last_id).is_some_and(|it| self.undone.contains(&it))
+            }
             // Within a course the sender's receipts decide what is a retry.
             None => earlier != letter.course,
         });
         let left = letter.keyed.map_or(letter.course, |it| it.1);
-        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, left)];
+        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, left), (last_id, id)];
         Some(Delivery {
             group: Group { lanes: letter.lanes.clone(), ..Group::new(self.outbox.to.clone()) },
             ops: if has_come || is_retry { Vec::new() } else { letter.ops.clone() },

@@ -227,7 +227,12 @@ impl Placer<'_> {
         // So it must not run under a tenure that began after it was sent.
         let stays = commit.id.as_ref().is_some_and(|id| !id.follows_group());
         self.2.iter().try_for_each(|upgrade| upgrade.check(commit))?;
-        commit.check_timers().map_err(CommitError::Invalid)?;
+        // Release 0.6.0 may have saved it, so its record or its receipt comes first.
+        match (commit.check_timers(), commit.is_keyed(), &mut commit.id) {
+            (Ok(()), ..) | (_, true, _) => {}
+            (Err(why), _, Some(id)) => id.flaw = Some(why.into()),
+            (Err(why), _, None) => return Err(CommitError::Invalid(why)),
+        }
         let placed = match (&self.0, commit.group.take()) {
             (None, None) if commit.is_keyed() => Err("an idempotency key needs a group".into()),
             (None, None) => Ok(()),

@@ -23,7 +23,7 @@ impl Service {
         let (position, (seat, _)) = view.seat(&group).map_err(status_of)?;
         let deed = view.survey.deeds().find(|it| it.value.positions.contains(position));
         let deed = deed.expect("a seat has a deed");
-        let mut walk = TakeBack::new(seat.copy, position, request.after_seq);
+        let mut walk = TakeBack::new(seat.copy, position, request.after_seq, request.is_whole);
         loop {
             let own = under(&store, deed);
             let step = blocking(move || Ok((walk.next(|it| own.scan(it))?, walk)));

@@ -214,10 +214,9 @@ impl Request {
     fn check_key(&self, earlier: &mut impl Earlier) -> Result<(), Stop> {
         for Condition { shard, key, expect } in &self.conditions {
             if let Expect::Once(digest) = expect {
-                return match earlier.get(*shard, key, Need::Value)? {
-                    Some(it) => Err(Stop::Failed(once::verdict(digest, it.value, it.version))),
-                    None => Ok(()),
-                };
+                let record = earlier.get(*shard, key, Need::Value)?;
+                return once::judge(digest, record.map(|it| (it.value, it.version)))
+                    .map_err(Stop::Failed);
             }
         }
         Ok(())

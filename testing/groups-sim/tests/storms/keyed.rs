@@ -11,6 +11,7 @@ use shardroot_groups::{Position, Seat, Translator};
 use shardroot_store::{
     Bytes, Cause, Commit, CommitError, Expect, Group, Outcome, Scan, Store, limits,
 };
+use shardroot_types::once::{DIGEST_DIGITS, Fate};
 
 use crate::races::founded;
 use crate::rounds::chain_of_appends;
@@ -90,6 +91,13 @@ impl Tenant {
             let due = keeper.tend(&self.store, &survey, true).into_iter().map(Result::unwrap);
             let saved = due.inspect(|it| assert!(self.store.commit(it.commit.clone()).is_ok()));
             keeper.settle(&survey, Vec::from_iter(saved.map(|it| (it, true))));
+        }
+    }
+
+    fn take_back(&self, seq: u64, is_whole: bool) {
+        let mut walk = TakeBack::new(self.seat.copy, Position::of(&self.group.name), seq, is_whole);
+        while let Some(step) = walk.next(|it| self.store.scan(it)).unwrap() {
+            self.store.commit(step).unwrap();
         }
     }
 
@@ -191,16 +199,29 @@ fn a_record_lasts_ten_minutes_through_an_erasure_and_then_leaves_nothing() {
     assert!(tenant.keyed(&commit, "k").unwrap().seq > first.seq);
 }
 
-/// Bug 1702. A node checks it too, for the gateways of earlier releases.
+/// Bugs 1702 and 1883. A node checks it too, for the gateways of 0.6.0, which may have saved it before.
 #[test]
 fn a_keyed_commit_cannot_skip_what_is_unchanged() {
     let storm = founded();
     let tenant = Tenant::new(&storm);
-    let commit = Commit { skip_unchanged: true, ..Commit::new().delete(0, "k") };
-    assert!(Attempt::new(commit.clone().in_group(tenant.group.clone()), "k".into()).is_err());
-    let (group, mut sent) =
-        ((&tenant.group, Position::of(b"acme")), commit.when(0, "k", Expect::Once(Bytes::new())));
-    assert!(Translator::default().commit(group, Some(&tenant.seat), &mut sent).is_err());
+    let commit = Commit { skip_unchanged: true, ..Commit::new().put(0, "k", "v") };
+    let sent = |key| commit.clone().when(0, key, Expect::Once(Bytes::new()));
+    assert!(matches!(tenant.keyed(&commit, "new"), Err(CommitError::Invalid(_))));
+    assert!(matches!(tenant.send(sent("other")), Err(CommitError::Invalid(_))));
+    assert_eq!(tenant.versions("k"), []);
+
+    let mut of_old = sent("old");
+    let group = (&tenant.group, Position::of(b"acme"));
+    Translator::default().commit(group, Some(&tenant.seat), &mut of_old).unwrap();
+    if let Expect::Once(once) = &mut of_old.conditions[0].expect {
+        once.truncate(DIGEST_DIGITS);
+    }
+    let seq = tenant.store.commit(of_old).unwrap().seq;
+    assert_eq!(tenant.keyed(&commit, "old").unwrap().seq, seq);
+    assert!(matches!(
+        Fate::in_verdict(&tenant.send(sent("old")).unwrap_err()),
+        Some(Fate::Saved(..))
+    ));
 }
 
 #[test]
@@ -244,10 +265,7 @@ fn a_restore_of_its_group_ends_only_the_keys_of_later_saved_commits() {
     let [kept, undone] = ["kept", "undone"].map(|key| tenant.keyed(&commit, key).unwrap().seq);
     tenant.keyed(&guarded, "failed").unwrap_err();
     tenant.wait(&storm, 9);
-    let mut walk = TakeBack::new(tenant.seat.copy, Position::of(b"acme"), kept);
-    while let Some(step) = walk.next(|it| tenant.store.scan(it)).unwrap() {
-        tenant.store.commit(step).unwrap();
-    }
+    tenant.take_back(kept, true);
     tenant.send(Commit::new().put(0, "door", "")).unwrap();
     assert_eq!(tenant.keyed(&commit, "kept").unwrap().seq, kept);
     assert!(matches!(tenant.keyed(&guarded, "failed"), Err(CommitError::Conflict(_))));
@@ -294,4 +312,50 @@ fn records_leave_a_full_disk_its_room_for_deletes() {
     tenant.send(commit.clone()).unwrap();
     tenant.wait(&storm, 12);
     tenant.keyed(&commit, "later").unwrap();
+}
+
+/// Bugs 1881 and 1882.
+#[test]
+fn each_of_several_restores_leaves_the_keys_that_its_moment_had() {
+    let storm = founded();
+    let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
+    let seq_of = |key| tenant.keyed(&commit, key).unwrap().seq;
+    let [one, two, three] = ["1", "2", "3"].map(seq_of);
+    tenant.take_back(one, true);
+    let replayed = seq_of("2");
+    tenant.take_back(two, true);
+    assert_eq!(["1", "2"].map(seq_of), [one, two]);
+    tenant.take_back(replayed, true);
+    assert_eq!(seq_of("2"), replayed);
+    tenant.take_back(three, true);
+    assert_eq!(["2", "3"].map(seq_of), [two, three]);
+
+    tenant.take_back(one, false);
+    assert!(is_unknown(&tenant.keyed(&commit, "3")) && seq_of("1") == one);
+    tenant.take_back(two, true);
+    assert!(seq_of("2") == two && seq_of("3") > replayed);
+    tenant.wait(&storm, 12);
+    let own = tenant.seat.copy.own_key(Position::of(b"acme"), b"", b"");
+    let left = tenant.store.scan(Scan::prefix(tenant.seat.copy.first_shard, own)).unwrap().entries;
+    assert_eq!(left.len(), 1, "only the note of its last restore stays");
+}
+
+/// Bug 1886.
+#[test]
+fn a_late_replay_after_its_groups_restore_sends_no_letter_again() {
+    let mut storm = founded();
+    let (tenant, letter) = (Tenant::named(&storm, "a"), Commit::new().add(0, "n", 1).ops);
+    let commit = Commit::new().send(Group::new("b"), letter);
+    let send = |storm: &mut Storm| {
+        let seq = tenant.keyed(&commit, "k").unwrap().seq;
+        storm.run_round();
+        tenant.wait(storm, 12);
+        (seq, storm.received())
+    };
+    tenant.take_back(send(&mut storm).0 - 1, true);
+    assert_eq!(send(&mut storm).1, ["1"]);
+    let (reused, received) = send(&mut storm);
+    assert_eq!(received, ["2"]);
+    tenant.take_back(reused, true);
+    assert_eq!(send(&mut storm).1, ["3"]);
 }
