@@ -8,8 +8,8 @@ Found by: the tester of the fixes of retries and holds
 **Cause.** Their new refusals came before the key's record, or an identity's receipt, was looked at.
 
 **Fix.** Both are now *flaws*, which the store reports only if it has no record or receipt. A gateway sends such a commit only to record that it is invalid, which a leader of 0.6.0 also understands.
-**Left,** by reading: a new gateway orders the timers of a commit like 1700's otherwise. So if an old gateway has saved one, its repeat at a new one is taken for another commit under that key.
+What is left is [bug 1900](1900-new-gateway-takes-a-saved-commit-for-another.md).
 
-**Test.** `keyed::a_keyed_commit_cannot_skip_what_is_unchanged`. The script holds, also with `gateway` and `timers`.
+**Test.** `keyed::a_keyed_commit_cannot_skip_what_is_unchanged`. The script holds, also with `gateway` or `timers`.
 
 **Cost.** Such a commit spends its key.
