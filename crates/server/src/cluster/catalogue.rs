@@ -11,13 +11,14 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use prost::Message;
 use shardroot_control::voters::{check_not_abandoned, check_not_over, later, list_in};
-use shardroot_replication::{Listing, Request, VoterList};
+use shardroot_replication::{Input, Listing, Request, VoterList};
 use shardroot_store::observer::Origin;
 use shardroot_store::{Commit, Expect, ShardId, Store};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::pool_client::PoolClient;
 use shardroot_wire::pb::{self, ClusterMap, Seat, VotersRequest};
 use shardroot_wire::{Malformed, status_of};
+use tokio::time::sleep;
 use tonic::{Code, Status};
 
 use super::control::refusal_status;
@@ -117,7 +118,7 @@ pub async fn await_turn(is_detour: bool, patience: Duration) -> Duration {
     if !is_detour {
         return patience;
     }
-    tokio::time::sleep(HEAD_START).await;
+    sleep(HEAD_START).await;
     patience - HEAD_START
 }
 
@@ -127,7 +128,18 @@ pub(super) async fn pass_on(shared: &Shared, call: pb::PoolCall) -> Result<pb::P
     let call = |channel| async {
         PoolClient::new(channel).max_decoding_message_size(usize::MAX).call(call).await
     };
-    shared.peers.call(&leader, CALL_TIMEOUT, call).await
+    // The catalogue has no clients to say that its leader cannot be reached. Now two nodes have tried.
+    let complain = async {
+        sleep(HEAD_START).await;
+        loop {
+            sleep(HEAD_START).await;
+            shared.inbox()?.post(Input::Complaint(leader.to_string()));
+        }
+    };
+    tokio::select! {
+        answer = shared.peers.call(&leader, CALL_TIMEOUT, call) => answer,
+        stopped = complain => stopped,
+    }
 }
 
 /// The node that this one follows, if they are the catalogue.
