@@ -411,9 +411,20 @@ impl Load {
             || format!("key \"{}\" of lane \"{}\"", key.escape_ascii(), lane.escape_ascii());
         let is_written =
             found.as_ref().is_some_and(|it| self.summary.written.contains(&it.version));
-        // The timers that were there may have deleted a key that is gone.
-        let (given, is_put_anew) = (self.timers.given(name), value.is_some() && found.is_none());
-        let timer = if is_put_anew { given } else { self.timers.lacking(name) };
+        let given = self.timers.given(name);
+        // A put alone is an edit, which keeps the timer that is there. An equal value that the dump has a
+        // timer for keeps it too, since a rerun must not start that again.
+        let ends_life = self.overwrites
+            && value
+                .as_ref()
+                .zip(found.as_ref())
+                .is_some_and(|(value, found)| given.is_none() || found.value != value);
+        let timer = match (value, &found) {
+            (Some(_), _) if ends_life || found.is_none() => given,
+            // Its key had ended when the dump was made, so this one is of another life.
+            (None, Some(_)) if self.overwrites && !is_written => None,
+            _ => self.timers.lacking(name),
+        };
         match (value, &found) {
             (Some(_), _) if is_written => bail!(
                 "{} was given before, so the load is incomplete: give each shard a `lane`",
@@ -425,8 +436,9 @@ impl Load {
             }
             (Some(_), _) => counts.loaded += 1,
             (None, Some(_)) => ensure!(
-                is_written || timer.is_none() || self.overwrites,
-                "{} has a value here, and only a timer in the dump: to set that, add --overwrite",
+                is_written || timer.is_none(),
+                "{} has a value here, and only a timer in the dump: to leave that timer out, add \
+                 --overwrite",
                 which()
             ),
             (None, None) => {}
@@ -435,6 +447,9 @@ impl Load {
         if !self.overwrites || given.is_some() || !age.is_zero() {
             let expect = found.as_ref().map_or(Expect::Absent, |it| Expect::Version(it.version));
             commit = commit.when(shard, key.clone(), expect);
+        }
+        if ends_life {
+            commit = commit.delete(shard, key.clone());
         }
         commit = match value {
             // An equal key is put too: its source may have renewed it, so it must not keep its age.

@@ -209,3 +209,36 @@ fn a_dump_with_ages_is_loaded_over_the_same_keys_when_they_are_younger() {
     let line = json!({"key": "k", "value": "v", "age_s": 3600}).to_string();
     assert_eq!(pool.call("load --group=a").input(line).run().success().last()["unchanged"], 1);
 }
+
+impl Pool {
+    /// The keys of group `a` that have timers, each with the nearest number of hours that are left.
+    fn hours_left(&self) -> Vec<(String, u64)> {
+        let timer = |line: serde_json::Value| {
+            let left: u64 = line["expire_after"].as_str()?.trim_end_matches("ms").parse().unwrap();
+            Some((line["key"].as_str()?.into(), (left + 1_800_000) / 3_600_000))
+        };
+        self.call("dump --group=a").run().success().lines().into_iter().filter_map(timer).collect()
+    }
+}
+
+/// Bug 1901.
+#[test]
+fn an_overwritten_key_has_no_timer_of_another_life() {
+    let pool = Pool::start(1);
+    for key in ["lasting v", "equal v", "timed v --expire-after=9h", "dead v --expire-after=5h"] {
+        pool.last(&format!("put --group=a {key}"));
+    }
+    pool.apply(&[json!({"group": "a", "ops": [{"op": "delete_range", "prefix": "de"}]})]);
+    let dump = pool.call("dump --group=a").run().success().stdout;
+    for key in ["lasting later", "equal v", "timed later"] {
+        pool.last(&format!("put --group=a {key} --expire-after=1h"));
+    }
+    pool.last("put --group=a dead later");
+    for _ in 0..2 {
+        pool.call("load --group=a --overwrite").input(dump.clone()).run().success();
+        assert_eq!(pool.hours_left(), [("timed".into(), 9)]);
+    }
+    for (key, value) in [("lasting", "v"), ("equal", "v"), ("timed", "v"), ("dead", "later")] {
+        assert_eq!(pool.last(&format!("get --group=a {key}"))["value"], value);
+    }
+}
