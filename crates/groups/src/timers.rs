@@ -10,6 +10,8 @@
 #[cfg(feature = "host")]
 mod agenda;
 #[cfg(feature = "host")]
+mod first_load;
+#[cfg(feature = "host")]
 mod indexer;
 #[cfg(feature = "host")]
 mod search;
@@ -26,6 +28,8 @@ use shardroot_types::{Blank, DEEDS_SHARD, Fill, Group, Item, Op, Scan};
 
 #[cfg(feature = "host")]
 pub use self::agenda::Agenda;
+#[cfg(feature = "host")]
+pub use self::first_load::FirstLoad;
 #[cfg(feature = "host")]
 pub use self::indexer::Indexer;
 #[cfg(feature = "host")]

@@ -53,8 +53,9 @@ struct Signs {
 }
 
 enum Line {
-    /// With its `seq` and the rules that held then, if the dump is of the group that is loaded.
-    First(Ending, Option<Seq>, Option<Vec<Retention>>),
+    /// With its `seq` and the rules that held then, if the dump is of the group that is loaded, and
+    /// what [`Timers::begin`] takes.
+    First(Ending, Option<Seq>, Option<Vec<Retention>>, Option<blake3::Hash>),
     /// It has a value with its age, a timer, or both.
     Entry {
         lane: Bytes,
@@ -174,8 +175,9 @@ pub async fn run(
     {
         is_empty = false;
         match line? {
-            Line::First(next, own_seq, then) => {
+            Line::First(next, own_seq, then, hash) => {
                 ensure!(may_end, input.mistake(CUT_SHORT));
+                load.timers.begin(hash);
                 if let Some(then) = then.filter(|_| !new_rules) {
                     rules.begin(&reader, then).await?;
                 }
@@ -193,7 +195,8 @@ pub async fn run(
                 if let Some(left) = timer {
                     load.timers.add(&reader, (lane.clone(), key.clone()), left).await?;
                 }
-                let value = value.filter(|_| !load.timers.has_run_out(&lane, &key));
+                let value =
+                    value.filter(|_| !load.timers.end_if_run_out(&(lane.clone(), key.clone())));
                 ensure!(
                     value.is_none_or(|value| entries.insert((lane, key), value).is_none()),
                     input.mistake("this key was given before")
@@ -238,7 +241,9 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
             };
             let is_own = group.as_ref() == Some(&target.name);
             let rules = first.rules.map(|it| it.into_iter().map(|it| it.0).collect());
-            return Ok(Line::First(ending, first.seq.filter(|_| is_own), rules.filter(|_| is_own)));
+            let hash = |_| blake3::hash(&[text.trim_ascii(), &target.name].concat());
+            let (own_seq, hash) = (first.seq.filter(|_| is_own), first.seq.map(hash));
+            return Ok(Line::First(ending, own_seq, rules.filter(|_| is_own), hash));
         }
         RawLine::Key(raw) => raw,
     };
@@ -256,10 +261,8 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         return Err("a group has no shards: give this line a `lane`, or all of them --lane".into());
     }
     // One that was nearly due runs for as little as a timer can.
-    let timer = raw.expire_after.map(|it| it.parse::<Span>()).transpose()?;
-    let timer =
-        timer.map(|Span(it)| if it.is_zero() { it } else { it.max(*limits::TIMER.start()) });
-    timer.filter(|it| !it.is_zero()).map_or(Ok(()), timers::check)?;
+    let timer = raw.expire_after.map(|it| it.parse::<Span>()).transpose()?.map(|Span(it)| it);
+    timer.map_or(Ok(()), |it| timers::check(it.max(*limits::TIMER.start())))?;
     let value = Spelled::new("value", raw.value, raw.value_base64)?.take();
     let value = value.map(|it| (it, Duration::from_secs(raw.age_s.unwrap_or(0).min(OLDEST_S))));
     Ok(Line::Entry {
@@ -295,6 +298,9 @@ impl Load {
         let mut tries = 0;
         let (receipt, counts) = loop {
             let mut found = self.find(&part).await?;
+            // This comes after the read, since an earlier run's timer may have deleted a key just before.
+            part.keys.retain(|name, _| !self.timers.end_if_run_out(name));
+            found.retain(|name, _| part.keys.contains_key(name));
             // Under a legal hold, the values that a commit replaces count toward its size.
             let replaced: usize = found.values().map(|it| it.value.len()).sum();
             if self.overwrites && replaced > limits::VALUE_BYTES && part.halve(due) {

@@ -2,6 +2,7 @@
 
 mod dump;
 mod feed;
+mod first_load;
 mod keyed;
 mod legal;
 mod listing;

@@ -43,7 +43,7 @@ impl Access {
                 | "/Prove" | "/SeqAt" | "/ListRetention" | "/Locate" | "/Map" | "/Status",
             ) => Access::Read,
             ("/shardroot.v1.Groups", "/Routes" | "/Ranges" | "/Dump" | "/List") => Access::Read,
-            ("/shardroot.v1.Groups", "/TakeBack") => Access::Write,
+            ("/shardroot.v1.Groups", "/TakeBack" | "/BeginLoad") => Access::Write,
             ("/shardroot.v1.Feeds", "/Look" | "/Snapshot") => Access::Read,
             ("/shardroot.v1.Pool", _) => Access::Peer,
             (

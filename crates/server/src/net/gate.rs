@@ -29,6 +29,8 @@ enum Shape {
     Requests(Right),
     /// It reads the group at these fields.
     Reads(&'static [u32]),
+    /// It writes that one.
+    Writes(&'static [u32]),
 }
 
 impl Gate {
@@ -52,6 +54,7 @@ impl Gate {
             Some("Store/Watch") => Shape::Reads(&[5, 1, NAME]),
             Some("Feeds/Look") => Shape::Looks,
             Some("Groups/Dump" | "Groups/List" | "Feeds/Snapshot") => Shape::Reads(&[2, NAME]),
+            Some("Groups/BeginLoad") => Shape::Writes(&[2, NAME]),
             _ if super::Access::needed_for(path) == super::Access::None => Shape::Open,
             _ => return Err(format!("{path} needs a certificate that is not limited to groups")),
         };
@@ -71,6 +74,7 @@ impl Gate {
                 Err("this certificate is limited to groups, and this partition is plain".into())
             }
             Shape::Reads(path) => self.require(Right::Read, message, path),
+            Shape::Writes(path) => self.require(Right::Write, message, path),
             Shape::Requests(right) => visit(message, &[REQUESTS], &mut |request| {
                 // One with no more than an identity or a tag touches no key. A client spends the
                 // number of a commit that it has given up with such a one.

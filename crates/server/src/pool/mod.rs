@@ -17,6 +17,7 @@
 //! | `recall` | Has senders deliver again what a lone node may have lost |
 //! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |
 //! | `take_back` | Ends the idempotency keys that the restore of a group takes back |
+//! | `first_load` | Says when a group first got a dump, which its timers count from |
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
@@ -26,6 +27,7 @@ mod deeds;
 mod drain;
 mod expiry;
 mod feed;
+mod first_load;
 mod keeper;
 mod legal;
 mod links;

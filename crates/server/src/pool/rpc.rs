@@ -95,6 +95,13 @@ impl Groups for Rpc {
         self.0.release(request.into_inner()).await.map(Response::new)
     }
 
+    async fn begin_load(
+        &self,
+        request: Request<pb::BeginLoadRequest>,
+    ) -> Result<Response<pb::LoadBegun>> {
+        self.0.begin_load(request.into_inner()).await.map(Response::new)
+    }
+
     async fn take_back(&self, request: Request<pb::TakeBackRequest>) -> Result<Response<pb::Done>> {
         self.0.take_back(request.into_inner()).await.map(|()| Response::new(pb::Done {}))
     }

@@ -242,3 +242,35 @@ fn an_overwritten_key_has_no_timer_of_another_life() {
         assert_eq!(pool.last(&format!("get --group=a {key}"))["value"], value);
     }
 }
+
+/// Bug 1858.
+#[test]
+fn no_later_load_of_a_dump_brings_back_a_key_that_has_expired() {
+    let pool = Pool::start(1);
+    pool.last("put --group=old brief v --expire-after=1h");
+    pool.last("put --group=old long v --expire-after=9h");
+    pool.last("put --group=old stays v");
+    let lines = pool.call("dump --group=old").run().success().lines();
+    let load = |group: &str, left: &str| {
+        let mut lines = lines.clone();
+        lines[1]["expire_after"] = json!(left);
+        let dump: String = lines.iter().map(|line| format!("{line}\n")).collect();
+        pool.call("load").args(["--group", group]).input(dump).run().success().last()
+    };
+    let is_gone = || pool.last("get --group=a brief")["value"].is_null().then_some(());
+    load("a", "2s");
+    eventually("it expires", is_gone);
+    for step in
+        ["locate --group=a", &format!("cluster move --group=a --to={}", 1 - pool.home_of("a"))]
+    {
+        pool.last(step);
+        assert_eq!(load("a", "2s")["loaded"], 0);
+        assert_eq!(pool.hours_left(), [("long".into(), 9)]);
+    }
+    pool.last("erase --group=a");
+    assert_eq!(load("a", "2s")["loaded"], 2);
+    assert!(is_gone().is_some());
+    // A dump of the same root at another moment is another dump.
+    assert_eq!(load("a", "1h")["loaded"], 1);
+    assert_eq!(pool.hours_left(), [("brief".into(), 1), ("long".into(), 9)]);
+}
