@@ -311,14 +311,22 @@ impl Timekeeper {
             return None;
         }
         *spent += due.len();
-        self.expiring = self.expiring.into_iter().chain([on_partition(survey, &queue, from)]).min();
         let mut commit = Commit::new().under(deed.value.key(), deed.version);
         if is_held {
             commit = commit.preserving(copy.first_shard, &queue[..keys::group_len(&queue)]);
         }
         let is_indexed = survey.indexed.contains(&copy.number);
-        let commit = due.into_iter().fold(commit, |commit, it| end(commit, (copy, is_indexed), it));
-        Some(Ok(Expiry { commit, queue, rest }))
+        match due.into_iter().try_fold(commit, |all, it| end(store, all, (copy, is_indexed), it)) {
+            Ok(commit) => {
+                let due = on_partition(survey, &queue, from);
+                self.expiring = self.expiring.into_iter().chain([due]).min();
+                Some(Ok(Expiry { commit, queue, rest }))
+            }
+            Err(error) => {
+                self.put_behind(queue);
+                Some(Err(error))
+            }
+        }
     }
 
     /// As [`place`](Self::place), after its turn.
@@ -411,13 +419,29 @@ fn bearable(
 /// Adds what deletes `timer` and its key. A delete, or another leader, may have ended it first.
 ///
 /// In an indexed copy the key's mark is that timer's, so the store need read nothing in the key's shard.
-fn end(commit: Commit, (copy, is_indexed): (Copy, bool), timer: Item) -> Commit {
+/// In another it spares a key that was born after it was set.
+fn end(
+    store: &Store,
+    commit: Commit,
+    (copy, is_indexed): (Copy, bool),
+    timer: Item,
+) -> Result<Commit> {
     let (shard, key) = place_of(copy, &timer);
     let mark = index::mark(&key).filter(|_| is_indexed);
-    let commit = commit.when(copy.first_shard, timer.key.clone(), Expect::Present);
+    let mut commit = commit.when(copy.first_shard, timer.key.clone(), Expect::Present);
+    if !is_indexed && let Some(birth) = index::birth(&key) {
+        let due = index::Due::of(&timer.key).ok_or_else(unreadable)?;
+        let expect = match store.get(shard, birth.clone())? {
+            Some(it) if due.is_before(&it.value) => {
+                return Ok(commit.delete(copy.first_shard, timer.key));
+            }
+            found => found.map_or(Expect::Absent, |it| Expect::Version(it.version)),
+        };
+        commit = commit.when(shard, birth, expect);
+    }
     let commit =
         mark.into_iter().fold(commit.delete(shard, key), |it, mark| it.delete(shard, mark));
-    commit.delete(copy.first_shard, timer.key)
+    Ok(commit.delete(copy.first_shard, timer.key))
 }
 
 fn deadline_of(timer: &Item) -> Result<u64> {

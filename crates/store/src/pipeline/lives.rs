@@ -6,6 +6,9 @@
 //! 2. A key that is there has no timer from an earlier life.
 //! 3. No commit has read or written a key after its deadline, since that was deleted first.
 //!
+//! Until a copy is indexed, a delete cannot find every timer. So a key that is put anew gets a
+//! [birth](index::birth), and no timer from before that is adopted or deletes it.
+//!
 //! A commit pays nothing until the partition's clock runs, and then a cached flag for each shard
 //! and class of keys that has never had a timer.
 
@@ -136,8 +139,14 @@ impl Request {
         if !alone {
             let all = Scan::prefix(layout.first_shard, setting.to_vec()).reverse();
             let page = earlier.scan(&all.limit(timers::TOGETHER))?;
-            let others = page.entries.iter().filter(|_| page.cursor.is_none());
-            ended.extend(others.map(|it| (it.key.to_vec(), index::target(&it.key, &it.value))));
+            let is_indexed = is_indexed(layout.number, earlier)?;
+            for it in page.entries.iter().filter(|_| page.cursor.is_none()) {
+                let key = index::target(&it.key, &it.value);
+                let due = Due::of(&it.key).ok_or_else(|| unreadable("a timer"))?;
+                if is_indexed || !is_outlived(due, (layout.shard_of(&key), &key), earlier)? {
+                    ended.push((it.key.to_vec(), key));
+                }
+            }
         }
         let ops = BTreeSet::from_iter(ended).into_iter().flat_map(|(timer, key)| {
             let places = [(layout.shard_of(&key), key), (layout.first_shard, timer)];
@@ -240,15 +249,15 @@ pub(super) fn amend(
     earlier: &mut impl Earlier,
 ) -> Result<Option<Encoded>, Stop> {
     let is_timer = |(_, op): (_, Asked<'_>)| op.key_written().and_then(timers::split).is_some();
-    let is_concerned = (timing.now.is_some() || logged.is_timed)
-        && request.deed().is_some()
-        && (marks.are_any || request.ops.has_blanks || logged.ops().any(is_timer));
-    if !is_concerned {
+    if !(timing.now.is_some() || logged.is_timed) || request.deed().is_none() {
+        return Ok(None);
+    }
+    let born = births((request, logged), (seq, timing), earlier)?;
+    if born.is_empty() && !(marks.are_any || request.ops.has_blanks || logged.ops().any(is_timer)) {
         return Ok(None);
     }
     let (ops, layout) = (logged.in_order(), request.layout(earlier)?);
-    let indexes = timing.may_index
-        || earlier.get(DEEDS_SHARD, &index::indexed(layout.number), Need::Version)?.is_some();
+    let indexes = timing.may_index || is_indexed(layout.number, earlier)?;
     let (mut set, mut ended) = (BTreeSet::new(), BTreeSet::new());
     for (_, op) in &ops {
         match *op {
@@ -266,7 +275,7 @@ pub(super) fn amend(
     };
 
     let (first, mut flags) = (layout.first_shard, Flags::default());
-    let (mut void, mut added, mut raised) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+    let (mut void, mut added, mut raised) = (BTreeSet::new(), born, BTreeSet::new());
     let delete = |shard, key: Vec<u8>| Op::Delete { shard, key: key.into() };
     for ((shard, key), life) in &lives {
         let (last, count) = (life.last(), added.len());
@@ -320,6 +329,68 @@ pub(super) fn amend(
     Ok(Some(logged.rewritten(all)))
 }
 
+fn is_indexed(copy: u32, earlier: &mut impl Earlier) -> Result<bool, Stop> {
+    Ok(earlier.get(DEEDS_SHARD, &index::indexed(copy), Need::Version)?.is_some())
+}
+
+/// Whether the timer that is `due` was set in an earlier life of `key`.
+fn is_outlived(
+    due: Due,
+    (shard, key): (ShardId, &[u8]),
+    earlier: &mut impl Earlier,
+) -> Result<bool, Stop> {
+    let Some(birth) = index::birth(key) else { return Ok(false) };
+    Ok(earlier.get(shard, &birth, Need::Value)?.is_some_and(|it| due.is_before(it.value)))
+}
+
+/// Puts the births of the keys that `logged` puts anew, if their group may have timers with no mark.
+fn births(
+    (request, logged): (&Request, &Encoded),
+    (seq, timing): (Seq, Timing),
+    earlier: &mut impl Earlier,
+) -> Result<Vec<Op>, Stop> {
+    let mut puts = logged.ops().filter_map(|it| match it.1 {
+        Asked::Logged(LoggedOp::Put { key, .. }) if timing.may_index => {
+            Some((key, Pieces::of(key).filter(|it| it.stem.ends_with(b"/"))?.copy))
+        }
+        _ => None,
+    });
+    let Some((key, copy)) = puts.next() else { return Ok(Vec::new()) };
+    if is_indexed(copy, earlier)? {
+        return Ok(Vec::new());
+    }
+    let appends = BTreeSet::from_iter(request.appends());
+    let is_appended = |shard, key| {
+        split_number(key).is_some_and(|it| it.1 == seq.into() && appends.contains(&(shard, it.0)))
+    };
+    let (ops, mut shards) = (logged.in_order(), BTreeMap::<ShardId, Done>::new());
+    let queue = [&key[..stored::group_len(key)], &timers::QUEUE].concat();
+    let first = Scan::prefix(request.layout(earlier)?.first_shard, queue).limit(1);
+    match earlier.scan(&first) {
+        Ok(page) if page.entries.is_empty() && page.cursor.is_none() => return Ok(Vec::new()),
+        // Damage there must not stop another shard's put.
+        Ok(_) | Err(Stop::Failed(_)) => {}
+        Err(stop) => return Err(stop),
+    }
+    let mut born = BTreeSet::new();
+    for &(shard, op) in &ops {
+        let done = shards.entry(shard).or_default();
+        let LoggedOp::Put { key, .. } = op else {
+            done.push(op);
+            continue;
+        };
+        if let Some(birth) = index::birth(key).filter(|_| !is_appended(shard, key))
+            && !done.has(&(shard, key.to_vec()), seq, earlier)?
+        {
+            born.insert((shard, birth));
+        }
+        done.push(LoggedOp::put(key, &[]));
+    }
+    let value = Bytes::copy_from_slice(&timers::spell(seq));
+    let put = |(shard, key): (_, Vec<u8>)| Op::Put { shard, key: key.into(), value: value.clone() };
+    Ok(born.into_iter().map(put).collect())
+}
+
 /// The lives of the keys that have a mark or get a timer, after all of `ops`.
 fn follow(
     ops: &[(ShardId, LoggedOp<'_>)],
@@ -370,6 +441,9 @@ fn follow(
             life.see(done.has(name, seq, earlier)?);
         }
         match (op, *due) {
+            (_, Some(due)) if due.seq != seq && is_outlived(due, (name.0, &name.1), earlier)? => {
+                life.set.push(due);
+            }
             (_, Some(due)) => {
                 life.new = life.new.into_iter().chain([(due, false)]).min();
                 life.see(done.has(name, seq, earlier)?);

@@ -3,6 +3,7 @@
 //! | Key | Shard | Meaning |
 //! |---|---|---|
 //! | `COPY/GROUP!lLANE KEY FORM`, in hashes | The key's | A *mark*. It says which timer is that key's |
+//! | The same, with `b` for its form | The key's | A *birth*. Timers that were set before it are of an earlier life |
 //! | `~COPY` | Each that has had a mark | A *flag*. Without it, no write needs to look for a mark |
 //! | `~COPY+CLASS` | The same | A flag for one [`Class`] of keys, so that most others need not either |
 //! | `~COPY-DEADLINE-SEQ-POSITION KIND` | The copy's first | A *hint*. One commit has set timers there for that time |
@@ -105,6 +106,11 @@ impl Due {
         [&self.setting(key), &spell(self.place.into())[DIGITS - PLACE_DIGITS..]].concat()
     }
 
+    /// Whether it was set before the [`birth`] that has this value.
+    pub fn is_before(self, birth: &[u8]) -> bool {
+        spell(self.seq)[..] < *birth
+    }
+
     /// As a mark has it.
     pub fn encode(self) -> Vec<u8> {
         [&self.deadline.to_be_bytes()[..], &self.seq.to_be_bytes(), &self.place.to_be_bytes()]
@@ -196,7 +202,14 @@ pub fn mark(key: &[u8]) -> Option<Vec<u8>> {
     Some(mark)
 }
 
-/// Whether `key` is a mark's, or what a group's begin with.
+/// The key of its birth, which it gets if it is put anew while some timers may lack their marks.
+pub fn birth(key: &[u8]) -> Option<Vec<u8>> {
+    let mut birth = mark(key)?;
+    *birth.last_mut()? = b'b';
+    Some(birth)
+}
+
+/// Whether `key` is a mark's or a birth's, or what a group's begin with.
 pub fn is_mark(key: &[u8]) -> bool {
     key[group_len(key)..].starts_with(&[OWN, MARKS])
 }
