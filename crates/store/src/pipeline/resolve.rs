@@ -1,10 +1,11 @@
 //! The part of a commit that reads: its conditions, its `add`s, `append`s and blanks, and `skip_unchanged`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::Write;
 
 use shardroot_types::stored::group_len;
-use shardroot_types::{Bytes, Conflict, Place, once, preserved};
+use shardroot_types::{Bytes, Conflict, Place, once, preserved, timers};
 
 use super::blanks::{Facts, ahead_of};
 use super::counting::Counting;
@@ -233,6 +234,7 @@ impl Request {
         let mut markers = Vec::new();
         // With `skip_unchanged`: for each shard, whether each of its operations stays.
         let mut stays: BTreeMap<ShardId, VecDeque<bool>> = BTreeMap::new();
+        let timed = LazyCell::new(|| self.keys_given_timers());
         for asked in self.ops.entries() {
             if !self.resolves(&asked) {
                 out.copy(&self.ops, &asked);
@@ -247,6 +249,15 @@ impl Request {
                         if is_pooled && let Some(tally) = Tally::key_for(key) =>
                     {
                         entry.count_rule(&tally, key, by, earlier)?
+                    }
+                    // It ends that timer, even if the key is absent.
+                    Asked::Logged(LoggedOp::Delete { key })
+                        if self.skip_unchanged
+                            && is_pooled
+                            && timed.contains(&key[group_len(key)..]) =>
+                    {
+                        entry.out.push(op);
+                        true
                     }
                     op => entry.take(nth, op, earlier)?,
                 };
@@ -268,6 +279,17 @@ impl Request {
             out = out.with_ops(*shard, keys.iter().map(|key| LoggedOp::Delete { key }));
         }
         Ok((out, ahead))
+    }
+
+    /// What follows the group in each key that it sets a timer on.
+    fn keys_given_timers(&self) -> BTreeSet<&[u8]> {
+        let keys = self.ops.ops().filter_map(|(_, op)| match op {
+            Asked::PutWith { key, value, .. } => {
+                key[group_len(key)..].starts_with(&timers::QUEUE).then_some(value)
+            }
+            _ => None,
+        });
+        keys.collect()
     }
 
     /// Undoes a [`resolve`](Self::resolve) that gave `encoded`.

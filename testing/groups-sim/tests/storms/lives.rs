@@ -333,6 +333,50 @@ fn the_timers_of_the_last_release_keep_their_form_until_the_level_rises_and_are_
     assert_eq!(Vec::from_iter(left.map(|it| it.value)), ["lasts"; 3]);
 }
 
+/// Bug 1902. The indexer or the timekeeper may be the first to meet such a timer, also after a move.
+#[test]
+fn a_timer_of_the_last_release_spares_a_key_that_is_put_anew_before_it_is_adopted() {
+    for (adopts_first, moves) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut scene = Scene::new();
+        scene.go_back_a_level();
+        let timed = [(1, "deleted"), (1, "edited"), (1, "timed"), (2, "swept")].into_iter();
+        let set = timed.fold(Commit::new(), |all, it| all.put(it.0, it.1, "").expire_after(STEP));
+        scene.commit(set).unwrap();
+        scene.place().0.set_lone_level(Level::SIX);
+        let sweep = Op::DeleteRange { shard: 2, start: Bytes::new(), end: None, before_seq: None };
+        scene.commit(Commit::new().delete(1, "deleted").op(sweep)).unwrap();
+        let again = Commit::new().put(1, "deleted", "lasts").put(2, "swept", "lasts");
+        scene.commit(again.put(1, "edited", "goes")).unwrap();
+        let again = Commit::new().delete(1, "timed").put(1, "timed", "later");
+        scene.commit(again.expire_after(3 * STEP)).unwrap();
+        if moves {
+            scene.move_on();
+        }
+        if adopts_first {
+            scene.tend();
+        }
+        for wanted in [&["lasts", "lasts", "later"][..], &["lasts", "lasts"]] {
+            scene.storm.world.run_for(2 * STEP);
+            scene.tend();
+            let left = scene.stored().into_iter().filter(|it| keys::prefix_len(&it.key) > 0);
+            let mut left = Vec::from_iter(left.map(|it| it.value));
+            left.sort();
+            assert_eq!(left, wanted, "{adopts_first}, {moves}");
+        }
+    }
+}
+
+/// Bug 1903.
+#[test]
+fn a_delete_of_an_absent_key_ends_its_commits_timer_with_skip_unchanged_too() {
+    let mut scene = Scene::new();
+    let commit = Commit::new().delete_after(1, "k", STEP).delete(1, "k").put(1, "k", "lasts");
+    scene.commit(Commit { skip_unchanged: true, ..commit }).unwrap();
+    scene.storm.world.run_for(2 * STEP);
+    scene.tend();
+    assert_eq!(scene.get("k").unwrap(), ["lasts"]);
+}
+
 /// Bug 1737.
 #[test]
 fn an_outage_counts_unless_the_machine_has_booted_since() {
