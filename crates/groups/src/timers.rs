@@ -18,7 +18,7 @@ mod search;
 #[cfg(feature = "host")]
 mod timekeeper;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -132,7 +132,7 @@ pub(crate) fn set_all(copy: Copy, ops: &mut [Op]) -> Result<(), String> {
 
 /// For each of a caller's `ops`, how long the value that it writes was to last. A timer on such a value
 /// has the same, and any other operation has none.
-pub(crate) fn lives(ops: &[Op]) -> Vec<Option<Duration>> {
+pub(crate) fn lives<'a>(ops: &'a [Op]) -> Vec<Option<Duration>> {
     // Each written key, and each timer's: its lane, what was given of it, and the append that ends it.
     let mut names = Vec::from_iter((0..).zip(ops).map(|(at, op)| match op {
         Op::Put { shard, key, .. }
@@ -146,17 +146,36 @@ pub(crate) fn lives(ops: &[Op]) -> Vec<Option<Duration>> {
     for it in timers::numbered(ops) {
         names[it.timer] = it.writer.and_then(|(at, _)| names[at]);
     }
-    let (mut shortest, mut written) = (HashMap::new(), HashSet::new());
-    for (op, name) in ops.iter().zip(&names).filter_map(|(op, name)| Some((op, (*name)?))) {
+    // Each life's shortest timer and whether it has a value, and the lives that no delete has ended.
+    let mut all = Vec::<(Option<Duration>, bool)>::new();
+    let mut open = BTreeMap::<(u32, &Bytes, Option<u32>), usize>::new();
+    let mut life_of = |(op, name): (&'a Op, Option<_>)| {
+        match op {
+            Op::Delete { shard, key } => _ = open.remove(&(*shard, key, None)),
+            Op::DeleteRange { shard, start, end, before_seq } => {
+                let inside = open.range((*shard, start, None)..).take_while(|(name, _)| {
+                    name.0 == *shard && end.as_ref().is_none_or(|end| name.1 < end)
+                });
+                // One that goes by version spares the commit's own values.
+                let ended = inside.filter(|it| before_seq.is_none() || !all[*it.1].1);
+                for name in Vec::from_iter(ended.map(|it| *it.0)) {
+                    open.remove(&name);
+                }
+            }
+            _ => {}
+        }
+        let nth = *open.entry(name?).or_insert(all.len());
+        all.resize(all.len().max(nth + 1), (None, false));
         match op {
             Op::DeleteAfter { after, .. } => {
-                _ = shortest.entry(name).and_modify(|it| *it = *after.min(it)).or_insert(*after);
+                all[nth].0 = all[nth].0.into_iter().chain([*after]).min()
             }
-            _ => _ = written.insert(name),
+            _ => all[nth].1 = true,
         }
-    }
-    let life = |name| shortest.get(&name).copied().filter(|_| written.contains(&name));
-    names.into_iter().map(|name| life(name?)).collect()
+        Some(nth)
+    };
+    let lives = Vec::from_iter(ops.iter().zip(names).map(&mut life_of));
+    lives.into_iter().map(|nth| all[nth?].0.filter(|_| nth.is_some_and(|it| all[it].1))).collect()
 }
 
 /// The operation of a take that sets the clock of `copy` going from `time`.

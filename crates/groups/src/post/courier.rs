@@ -407,6 +407,25 @@ fn describe(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> String {
 mod tests {
     use super::*;
 
+    /// Bug 1904.
+    #[test]
+    fn a_timer_that_a_letter_has_ended_is_not_that_of_its_later_value() {
+        let short = Duration::from_secs(2);
+        let sweep = |start: &'static str, before_seq| Op::DeleteRange {
+            shard: 0,
+            start: start.into(),
+            end: None,
+            before_seq,
+        };
+        let delete = Op::Delete { shard: 0, key: "k".into() };
+        let ending = [(delete, None), (sweep("a", None), None)];
+        let sparing = [sweep("l", None), sweep("a", Some(1))].map(|it| (it, Some(short)));
+        for (op, life) in ending.into_iter().chain(sparing) {
+            let letter = Commit::new().put(0, "k", "").expire_after(short).op(op).put(0, "k", "");
+            assert_eq!(crate::timers::lives(&letter.ops), [Some(short), Some(short), None, life]);
+        }
+    }
+
     /// Bug 1704.
     #[test]
     fn each_value_of_an_undelivered_letter_lasts_as_long_as_it_would_have() {
