@@ -187,7 +187,10 @@ impl Route {
                     let later = |(clock, time): (u64, u64)| {
                         clock.min(own + time.saturating_sub(record.time))
                     };
-                    return Ok(newest.map_or(own, later).max(own));
+                    // A quiet or retired partition makes no backup, but its last one grows older.
+                    let age = crate::ages::Ages::read(place)?.of(&record).as_micros() as u64;
+                    let aged = if own == 0 { 0 } else { own.saturating_add(age) };
+                    return Ok(newest.map_or(own, later).max(aged));
                 }
                 found => newest = newest.or(found.map(|it| (it, record.time))),
             }

@@ -12,6 +12,16 @@ use crate::support::Subject;
 /// Bug 1736.
 #[test]
 fn an_earlier_root_gets_the_latest_clock_that_any_backup_has() {
+    check_clock(true);
+}
+
+/// Bug 1905.
+#[test]
+fn the_clock_of_a_quiet_store_counts_on_to_the_last_backup_that_found_it_unchanged() {
+    check_clock(false);
+}
+
+fn check_clock(changes: bool) {
     let subject = Subject::new(1, 2);
     let (place, blanks) = (subject.folder(), [Blank::of_value(0, Fill::Now)].into());
     subject
@@ -28,11 +38,17 @@ fn an_earlier_root_gets_the_latest_clock_that_any_backup_has() {
         let snapshot = Observer::of_saved(&subject.store, <_>::default()).unwrap().snapshot();
         backup(snapshot.unwrap(), &place, <_>::default(), &Work::default()).unwrap()
     };
+    let first = subject.store.clock().unwrap();
     back_up();
     // Longer than all that the rest takes, unless the machine is so slow that nothing shows.
     std::thread::sleep(Duration::from_secs(2));
-    let reached = subject.store.clock().unwrap();
-    subject.store.commit(Commit::new().delete(0, "k")).unwrap();
+    let mut reached = subject.store.clock().unwrap();
+    if changes {
+        subject.store.commit(Commit::new().delete(0, "k")).unwrap();
+    } else {
+        // An age counts only from its backup's end.
+        reached = first + 1_000_000;
+    }
     back_up();
 
     let (dir, scratch, work) =
