@@ -8,19 +8,24 @@ is done only once the leader has fallen quiet.
 import sys
 import time
 
-import rig
 from pools import Pool
 
+import rig
 from rig import call, lines, need, parse, run, stop, verdict, within
 
 MANY = 400_000
 own = rig.use_previous_release()
 pool = Pool(partitions=1).form()
 # The leader walks a range's groups in order of their positions, and these two are neighbours.
-names = sorted("abcdefghijklmnopqrstuvwxyz", key=lambda it: run("locate", *pool.at, "--group", it)[0]["position"])
+names = sorted(
+    "abcdefghijklmnopqrstuvwxyz",
+    key=lambda it: run("locate", *pool.at, "--group", it)[0]["position"],
+)
 busy, eve = ((*pool.at, "--group", it) for it in (names[0], names[1]))
 message = {"op": "put", "lane": "c", "value": "hi", "expire_after": "7d"}
-commits = ({"ops": [message | {"key": f"m/{n}/{k}"} for k in range(500)]} for n in range(MANY // 500))
+commits = (
+    {"ops": [message | {"key": f"m/{n}/{k}"} for k in range(500)]} for n in range(MANY // 500)
+)
 run("apply", *busy, stdin=lines(commits))
 LIFE = 90 if "control" in sys.argv else 30
 began = time.monotonic()
@@ -52,4 +57,6 @@ after = time.monotonic() - risen
 need(time.monotonic() - began < LIFE - 1, "the machine is too slow")
 time.sleep(began + LIFE + 3 - time.monotonic())
 now = run("get", *eve, "status")[0]["value"]
-verdict(now == "on leave", f"a lasting status, saved {after:.0f} s after the level rose, is now {now}")
+verdict(
+    now == "on leave", f"a lasting status, saved {after:.0f} s after the level rose, is now {now}"
+)

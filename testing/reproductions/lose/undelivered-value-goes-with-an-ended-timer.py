@@ -15,12 +15,19 @@ at = Pool(partitions=1).form().at
 bob = (*at, "--group", "u/bob")
 run("put", *bob, "unread", "")
 ops = [
-    {"op": "put", "key": "pin", "value": "draft"} | ({} if "control" in sys.argv else {"expire_after": "3s"}),
+    {"op": "put", "key": "pin", "value": "draft"}
+    | ({} if "control" in sys.argv else {"expire_after": "3s"}),
     {"op": "delete", "key": "pin"},
     {"op": "put", "key": "pin", "value": "lasting message"},
     {"op": "add", "key": "unread", "by": 1},
 ]
-run("apply", *at, "--group", "u/ann", stdin=lines([{"ops": [], "send": [{"group": "u/bob", "ops": ops}]}]))
+run(
+    "apply",
+    *at,
+    "--group",
+    "u/ann",
+    stdin=lines([{"ops": [], "send": [{"group": "u/bob", "ops": ops}]}]),
+)
 
 
 def has_it() -> bool:

@@ -39,7 +39,9 @@ need(within(60, lambda: not run("get", *group, "code")[0]["value"], 0.5), "it do
 mark("after")
 time.sleep(3)
 if "group" in sys.argv:
-    recipe = subprocess.run(["bash", "-c", pool.recipe_for_one_group(place, moment)], cwd=TMP, check=False)
+    recipe = subprocess.run(
+        ["bash", "-c", pool.recipe_for_one_group(place, moment)], cwd=TMP, check=False
+    )
     need(recipe.returncode == 0, "the recipe failed")
 else:
     pool.kill()
@@ -49,4 +51,7 @@ else:
     await_listening(*pool.addrs)
     run("cluster", "restore", "--from", place, pool.topology, "--take-over", "--at", moment)
 late, found = time.monotonic() - deadline, run("get", *group, "code")[0]["value"]
-verdict(not found, f"{late:.0f} s after its deadline, and after its delete was backed up, it reads {found}")
+verdict(
+    not found,
+    f"{late:.0f} s after its deadline, and after its delete was backed up, it reads {found}",
+)
