@@ -171,12 +171,19 @@ impl Route {
     /// The latest time that any backup shows the partition's clock to have reached since its root. Timers
     /// count on to that, so a key that has expired stays gone.
     pub fn latest_clock(&self, place: &Place, stock: &Stock) -> Result<u64> {
+        /// The root needs none of these objects, so one that is archived must not stop its restore.
+        fn if_readable<T>(result: Result<T>) -> Result<Option<T>> {
+            match result {
+                Err(Error::Refused { .. }) => Ok(None),
+                result => unless_damaged(result),
+            }
+        }
         let clock = |it: &Record| {
-            Ok::<_, Error>(unless_damaged(it.contents(place, stock))?.map(|it| it.image.times().0))
+            Ok::<_, Error>(if_readable(it.contents(place, stock))?.map(|it| it.image.times().0))
         };
         let (numbers, mut newest) = (Numbers::list(place)?, None);
         for &number in numbers.kept.range(self.covering.number..).rev() {
-            let Some(record) = unless_damaged(Record::read(place, number))? else { continue };
+            let Some(record) = if_readable(Record::read(place, number))? else { continue };
             let continues = record.continues(&self.covering);
             if record.info.id != self.covering.info.id || (!continues && newest.is_some()) {
                 continue;
@@ -188,7 +195,8 @@ impl Route {
                         clock.min(own + time.saturating_sub(record.time))
                     };
                     // A quiet or retired partition makes no backup, but its last one grows older.
-                    let age = crate::ages::Ages::read(place)?.of(&record).as_micros() as u64;
+                    let ages = if_readable(crate::ages::Ages::read(place))?.unwrap_or_default();
+                    let age = ages.of(&record).as_micros() as u64;
                     let aged = if own == 0 { 0 } else { own.saturating_add(age) };
                     return Ok(newest.map_or(own, later).max(aged));
                 }
