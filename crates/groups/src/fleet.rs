@@ -63,9 +63,17 @@ pub trait Fleet {
     /// Waits.
     async fn sleep(&self, span: Duration);
 
+    /// Does long `work` where it holds up nothing else, such as the heartbeats of the node that leads.
+    async fn aside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        work()
+    }
+
     /// A random number.
     fn random(&self) -> u64;
 }
+
+/// Work on this many operations is done [aside](Fleet::aside). One change may have hundreds of thousands.
+pub const MANY_OPS: usize = 1024;
 
 /// Why a call or a step failed, sorted by what to do next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -4,6 +4,7 @@
 //! of two that run at once only one goes on.
 
 mod numbers;
+mod route;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,10 +16,11 @@ use shardroot_types::{
     Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
 };
 
+use self::route::Route;
 use crate::chase::{BEARABLE, Chase, MOST_GROWTH};
 use crate::edits::Edits;
-use crate::fleet::{Ask, Carry, Digest, Reply, reply};
-use crate::keys::{self, Copy};
+use crate::fleet::{Ask, Carry, Digest, MANY_OPS, Reply, reply};
+use crate::keys::Copy;
 use crate::legal::LegalHolds;
 use crate::records::{
     Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
@@ -61,6 +63,7 @@ struct Mover<'a, F> {
     target: &'a Survey,
     part: &'a Saved<Part>,
     booked: &'a Move,
+    route: Route,
     /// What will hold once `draft` is saved, and the version of what was saved last.
     progress: Saved<Progress>,
     draft: Vec<Op>,
@@ -182,6 +185,11 @@ impl<F: Fleet> Pool<F> {
             target: &target,
             part,
             booked,
+            route: Route {
+                from: booked.from,
+                positions: booked.positions.clone(),
+                to: part.value.copy,
+            },
             progress,
             draft,
             draft_bytes,
@@ -342,7 +350,7 @@ impl<F: Fleet> Mover<'_, F> {
         let bytes: usize = entries.iter().map(|it| it.key.len() + it.value.len()).sum();
         let mut last = None;
         for Item { key, value, version } in entries {
-            if let Some((shard, key)) = self.adopt(&key) {
+            if let Some((shard, key)) = self.route.adopt(&key) {
                 let hint = Hint::of(&key).filter(|_| self.is_indexed);
                 if let Some(hint) = hint.filter(|_| std::mem::replace(&mut last, hint) != hint) {
                     self.push(Op::Put { shard, key: hint.key(), value: Bytes::new() });
@@ -482,13 +490,14 @@ impl<F: Fleet> Mover<'_, F> {
         self.progress.value.read = self.progress.value.read.max(last);
         loop {
             while let Some(change) = self.backlog.pop_front_if(|change| change.seq <= last) {
-                let change = Change { ops: self.adopt_all(change.ops), ..change };
-                let ops = Commit::new().replay(&change).ops;
-                for op in ops
-                    .into_iter()
-                    .chain(self.undone_numbers(&change))
-                    .skip(self.progress.value.ops)
-                {
+                let seq = change.seq;
+                let ops = if change.ops.len() < MANY_OPS {
+                    self.route.replay(change)
+                } else {
+                    let route = self.route.clone();
+                    self.pool.0.aside(move || route.replay(change)).await
+                };
+                for op in ops.into_iter().skip(self.progress.value.ops) {
                     if self.draft_bytes >= COMMIT_BYTES {
                         self.save(Carry::Nothing).await?;
                         self.chase.check(self.pool.0.now())?;
@@ -496,7 +505,7 @@ impl<F: Fleet> Mover<'_, F> {
                     self.push(op);
                     self.progress.value.ops += 1;
                 }
-                (self.progress.value.feed, self.progress.value.ops) = (change.seq, 0);
+                (self.progress.value.feed, self.progress.value.ops) = (seq, 0);
             }
             if self.fetched >= last {
                 self.progress.value.feed = self.progress.value.feed.max(last);
@@ -517,51 +526,6 @@ impl<F: Fleet> Mover<'_, F> {
 
     fn to(&self) -> Copy {
         self.part.value.copy
-    }
-
-    /// Where a `key` of the source goes, if it is one that moves.
-    fn adopt(&self, key: &[u8]) -> Option<(ShardId, Bytes)> {
-        let Move { from, positions, .. } = self.booked;
-        if let Some(hint) = timers::moved_hint(key, (*from, positions), self.to()) {
-            return Some((self.to().first_shard, hint));
-        }
-        let stored = from.holds(key, positions)?;
-        let lane = crate::numbers::lane_of_marker(key).unwrap_or_else(|| keys::hash(stored.stem));
-        Some((self.to().shard_of(lane), self.to().key(stored.portable)))
-    }
-
-    /// A commit that [spans lanes](Copy::spans_lanes) has such operations in several shards, and besides
-    /// it changes only its group's own keys.
-    fn adopt_all(&self, ops: Vec<Op>) -> Vec<Op> {
-        let Move { from, positions, .. } = self.booked;
-        let spans = |op: &Op| keys::of_op(op).is_some_and(|it| from.spans_lanes(it.1, positions));
-        let (wide, others): (Vec<_>, Vec<_>) = ops.into_iter().partition(spans);
-        let mut all = Vec::new();
-        let mut seen = BTreeSet::new();
-        for op in &wide {
-            let (_, key) = keys::of_op(op).expect("it changes keys");
-            if seen.insert(key) {
-                let key = self.to().key(&key[from.key(b"").len()..]);
-                let adopt = |shard| self.adopt_op(op.clone(), |_| Some((shard, key.clone())));
-                all.extend(self.to().all_shards().filter_map(adopt));
-            }
-        }
-        all.extend(others.into_iter().filter_map(|op| self.adopt_op(op, |key| self.adopt(key))));
-        all
-    }
-
-    /// An operation stays in one group, so a range's end is under the same copy's prefix.
-    fn adopt_op(
-        &self,
-        mut op: Op,
-        adopt: impl Fn(&[u8]) -> Option<(ShardId, Bytes)>,
-    ) -> Option<Op> {
-        let (shard, key) = keys::of_op_mut(&mut op)?;
-        (*shard, *key) = adopt(key)?;
-        if let Op::DeleteRange { end: Some(end), .. } = &mut op {
-            *end = self.to().key(&end[self.booked.from.key(b"").len()..]);
-        }
-        Some(op)
     }
 
     fn push(&mut self, op: Op) {

@@ -4,9 +4,7 @@
 
 use std::time::Duration;
 
-use shardroot_types::commit::split_number;
-use shardroot_types::numbers::PrefixId;
-use shardroot_types::{Change, Commit, Op};
+use shardroot_types::Commit;
 
 use super::{COMMIT_BYTES, KEY_BYTES, Mover, page_bytes};
 use crate::edits::Edits;
@@ -48,16 +46,5 @@ impl<F: Fleet> Mover<'_, F> {
             }
         }
         Ok(())
-    }
-
-    /// Markers for the puts that a replay of `change` may leave out, since it deletes their range.
-    pub(super) fn undone_numbers(&self, change: &Change) -> Vec<Op> {
-        let last = change.ops.iter().rposition(|op| matches!(op, Op::DeleteRange { .. }));
-        let marker = |op: &Op| {
-            let Op::Put { key, .. } = op else { return None };
-            let (prefix, number) = split_number(key).filter(|it| it.1 > change.seq.into())?;
-            Some(raise(self.to(), PrefixId::of(prefix, true), number))
-        };
-        change.ops[..last.unwrap_or(0)].iter().filter_map(marker).flatten().collect()
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join_all, select_ok};
 use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
-use shardroot_groups::fleet::{Call, Reply};
+use shardroot_groups::fleet::{Call, MANY_OPS, Reply};
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
 use shardroot_replication::era;
@@ -17,13 +17,16 @@ use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
 use shardroot_wire::trailers;
 use tokio::time::timeout;
+use tokio_util::bytes::Bytes;
 use tonic::Status;
 
-use crate::cluster::{catalogue, map};
+use crate::cluster::{blocking, catalogue, map};
 use crate::service::Service;
 
 /// After this long a node counts as hung, and the next is asked.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A longer reply is decoded on another thread than replication's.
+const LONG_REPLY: usize = 1 << 20;
 
 /// By partition, who answered last.
 pub(super) type Leaders = Mutex<HashMap<u32, String>>;
@@ -77,7 +80,7 @@ impl Links {
             PoolClient::new(channel).max_decoding_message_size(usize::MAX).call(request).await
         };
         let reply = self.0.peers.call(addr, CALL_TIMEOUT, call).await?.reply;
-        records::decode(&reply).map_err(shardroot_wire::status_of)
+        decode(reply).await
     }
 
     /// The same of the catalogue's leader, by way of its follower at `addr`.
@@ -91,8 +94,24 @@ impl Links {
             PeerClient::new(channel).max_decoding_message_size(usize::MAX).pass_on(request).await
         };
         let reply = self.0.peers.call(addr, within, call).await?.reply;
-        records::decode(&reply).map_err(shardroot_wire::status_of)
+        decode(reply).await
     }
+}
+
+/// A mover gets each change whole, so its reply can take longer than a leader may be silent.
+pub(super) async fn encode(answer: Result<(Origin, Reply)>) -> Bytes {
+    let ops = match &answer {
+        Ok((_, Reply::Changes { changes, .. })) => changes.iter().map(|it| it.ops.len()).sum(),
+        _ => 0,
+    };
+    let encode = move || records::encode(&answer);
+    if ops < MANY_OPS { encode() } else { blocking(encode).await }
+}
+
+async fn decode(reply: Bytes) -> Result<Result<(Origin, Reply)>, Status> {
+    let is_long = reply.len() > LONG_REPLY;
+    let decode = move || records::decode(&reply).map_err(shardroot_wire::status_of);
+    if is_long { blocking(decode).await } else { decode() }
 }
 
 impl Fleet for Links {
@@ -197,6 +216,10 @@ impl Fleet for Links {
         if !span.is_zero() {
             tokio::time::sleep(span).await;
         }
+    }
+
+    async fn aside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        blocking(work).await
     }
 
     fn random(&self) -> u64 {

@@ -253,7 +253,7 @@ impl Pool for Rpc {
             _ if is_note => {}
             _ => self.0.replica.await_note(witness).await.map_err(Status::unavailable)?,
         }
-        Ok(Response::new(pb::PoolReply { reply: records::encode(&answer) }))
+        Ok(Response::new(pb::PoolReply { reply: super::links::encode(answer).await }))
     }
 }
 

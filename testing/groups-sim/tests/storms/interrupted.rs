@@ -267,3 +267,57 @@ fn a_commit_after_the_take_gets_no_age_from_the_source() {
     let version = tenant.send(&home, &seat, Commit::new().put(0, "k", "v")).unwrap().seq;
     assert_eq!(Host::ages(&home, seat.copy).unwrap().of(version), Duration::ZERO);
 }
+
+/// The network, and how often work was done aside.
+struct Busy<F>(Interrupted<F>, Cell<u32>);
+
+impl<F: AsyncFn(u32, &Ask)> Fleet for Busy<F> {
+    async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
+        self.0.call(partition, call).await
+    }
+
+    fn partitions(&self) -> Vec<u32> {
+        self.0.partitions()
+    }
+
+    fn now(&self) -> Duration {
+        self.0.now()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        self.0.sleep(span).await;
+    }
+
+    async fn aside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.1.update(|it| it + 1);
+        work()
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+}
+
+/// Bug 1907. On a node, the mover's thread also sends the leader's heartbeats.
+#[test]
+fn a_mover_replays_a_large_change_aside() {
+    for (keys, expected) in [(10, 0), (5000, 1)] {
+        let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+        let (store, site, seat) = storm.home_of(b"a");
+        let (to, has_written) = (u32::from(site.partition == 0), Cell::new(false));
+        storm.finish(async move |pool| {
+            pool.start(&Position::of(b"a").into(), to, Pace::default()).await.unwrap();
+            let write = async |_, ask: &Ask| {
+                if matches!(ask, Ask::Clients { .. }) && !has_written.replace(true) {
+                    let puts =
+                        (0..keys).fold(Commit::new(), |all, n| all.put(0, n.to_string(), ""));
+                    tenant.send(&store, &seat, puts).unwrap();
+                }
+            };
+            let busy = Pool(Busy(Interrupted(pool.0.clone(), write), Cell::new(0)));
+            busy.carry_on(to).await.unwrap();
+            assert_eq!(busy.0.1.get(), expected);
+        });
+        assert_eq!(storm.home_of(b"a").1.partition, to);
+    }
+}

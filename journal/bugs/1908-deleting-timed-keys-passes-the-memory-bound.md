@@ -1,0 +1,14 @@
+# 1908. A commit that deletes many keys with timers takes a node past its memory bound
+
+Status: open
+Found by: the tester of the timers' fixes
+
+**Promise.** Q274: a node stays within `--memory` plus 128 MiB, here 160 MiB.
+
+**How it shows.** 100,000 tiny keys have timers, and one commit of a few MB deletes them. The peak was 163 MiB, and about 330 with a group's name of 64 bytes. With no timers it was 62 and 109. 0.6.0 took 54 and 91, so [the index of timers](../groups/timer-index.md) caused it.
+
+**Cause,** by reading. `amend` and `follow` in `crates/store/src/pipeline/lives.rs` keep several copies of each key, and add two deletes for each. Admission counts none of that. It has the trigger of bug 1907, but not its cause.
+
+**No fix was tried.** The copies can be borrowed. That may not be enough: with the long name the amended commit alone has about 70 MB, and the largest commits already pass the bound (bug 1096). To count the added deletes against a commit's limits would refuse commits that 0.6.0 takes.
+
+Expected to fail: promise/deleting-timed-keys-passes-the-memory-bound
