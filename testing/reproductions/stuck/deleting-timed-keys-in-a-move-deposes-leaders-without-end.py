@@ -18,12 +18,24 @@ name = "acme" if "short" in sys.argv else "é" * 32
 group = *pool.at, "--group", name
 put = {"op": "put", "value": ""} | ({} if "control" in sys.argv else {"expire_after": "1h"})
 keys = [{"key": str(n)} for n in range(100_000)]
-run("apply", *group, stdin=lines({"ops": [put | it for it in keys[n : n + 10_000]]} for n in range(0, 100_000, 10_000)))
+run(
+    "apply",
+    *group,
+    stdin=lines(
+        {"ops": [put | it for it in keys[n : n + 10_000]]} for n in range(0, 100_000, 10_000)
+    ),
+)
 target = 1 - pool.locate(name)
 run("cluster", "auto", *pool.at, "--move-rate", "50KB")
 mover = spawn("cluster", "move", *group, "--to", target)
 time.sleep(3)
-run("apply", *group, "--timeout", "60s", stdin=lines([{"ops": [{"op": "delete"} | it for it in keys]}]))
+run(
+    "apply",
+    *group,
+    "--timeout",
+    "60s",
+    stdin=lines([{"ops": [{"op": "delete"} | it for it in keys]}]),
+)
 need(pool.locate(name) != target, "the move was too quick")
 run("cluster", "auto", *pool.at, "--move-rate", "32MB")
 since = log.stat().st_size
@@ -32,4 +44,6 @@ text = log.read_text()
 print(text[-3000:], file=sys.stderr)
 elections = len(re.findall("elected term", text[since:]))
 # Release 0.6.0 still has the timers to copy, at the first rate, so only the elections are judged.
-verdict(elections < 15, f"the move has{'' if has_ended else ' not'} ended, after {elections} elections")
+verdict(
+    elections < 15, f"the move has{'' if has_ended else ' not'} ended, after {elections} elections"
+)
