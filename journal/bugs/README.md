@@ -4,7 +4,7 @@
 so a bug that touches two areas stands under only one.
 [Known issues](../../docs/known-issues.md) lists those that are still open.
 
-## Backups and restores (174)
+## Backups and restores (196)
 
 - [17](017-schedule-stops-after-crash.md) Scheduled backups stopped in silence after a crash
 - [18](018-time-zone-ignored.md) A time's offset was dropped if it had a fraction
@@ -180,8 +180,30 @@ so a bug that touches two areas stands under only one.
 - [1374](1374-restore-between-two-backups-keeps-an-erased-value.md) A store that is restored to a root between two backups keeps an erased value in its files
 - [1375](1375-quiet-store-keeps-erased-backups-after-a-clock-step.md) After a clock's step, a quiet store's backups by hand never grow old
 - [1430](1430-unwitnessed-partition-claims-the-backups.md) A partition that is then founded anew keeps the backups from its successor
+- [1707](1707-restore-puts-a-partition-in-one-zone.md) A restore put all copies of a partition in one zone, and called that healthy
+- [1710](1710-rekey-says-done-and-keeps-the-old-key.md) `backup rekey` says "rekeyed", and leaves the backups under the old key
+- [1711](1711-backup-goes-beneath-a-mount-point-on-a-third-disk.md) A backup goes beneath a mount point on a third file system
+- [1725](1725-keyed-repeat-after-a-restore-sends-its-letter-again.md) After a restore, a keyed repeat sent its letter again
+- [1726](1726-replay-after-a-groups-restore-is-dropped.md) After one group was restored, a replayed commit got 200 and was not there
+- [1736](1736-restore-brings-back-a-message-that-has-disappeared.md) A restore brought back a message that had disappeared
+- [1740](1740-restore-prints-a-hold-that-is-gone.md) `cluster restore` printed a hold that the pool lacked
+- [1741](1741-another-groups-hold-makes-a-hold-unsecured.md) Another group's hold made a hold show as unsecured
+- [1747](1747-restore-that-is-run-again-lowers-appended-keys.md) A second restore before any new backup lowered appended keys
+- [1748](1748-append-after-a-restore-reuses-a-lost-imported-number.md) After a restore, an append got a lost message's key
+- [1755](1755-erased-value-stays-in-a-quiet-partitions-backups.md) An erased value stayed in a quiet partition's backups
+- [1848](1848-restore-at-the-old-addresses-refuses-standbys.md) A restore at the old addresses refused a cluster that had standbys
+- [1849](1849-backups-stop-when-the-last-old-node-dies.md) Backups stop when a partition's last old node dies
+- [1866](1866-followers-fast-clock-makes-a-restore-early.md) A follower's fast clock made `--at` give a much earlier state
+- [1867](1867-followers-slow-clock-bars-every-restore-to-a-time.md) A follower's slow clock had every `--at` refused
+- [1868](1868-takeover-during-region-add-asks-nothing-and-never-forces.md) If home was lost during `region add`, a takeover asked nothing, gave its order, and never forced
+- [1877](1877-backup-refuses-a-mounted-volume-beneath-an-unused-mount-point.md) A backup refuses a mounted volume beneath an unused mount point
+- [1881](1881-replay-after-a-held-groups-restore-is-dropped.md) After a held group was restored, a replayed commit got 200 and was not there
+- [1882](1882-second-restore-of-a-group-lets-a-repeat-apply-twice.md) After a group was restored twice, a repeat applied a second time
+- [1886](1886-replay-after-a-groups-restore-doubles-its-letter.md) After one group was restored, a late replay delivered its letter twice
+- [1905](1905-restore-after-a-move-brings-back-an-expired-message.md) A restore to before a move brought back a message that had disappeared
+- [1926](1926-refused-later-backup-stops-an-earlier-ones-restore.md) A later backup that was refused stopped the restore of an earlier one
 
-## Erasure (34)
+## Erasure (37)
 
 - [23](023-purge-keeps-deleted-value.md) A purge left a deleted or expired value in a live table
 - [87](087-purge-leaves-deleted-key.md) A purge left deleted keys in the manifest's pages
@@ -217,8 +239,11 @@ so a bug that touches two areas stands under only one.
 - [1259](1259-old-disk-replays-an-erased-value.md) A copy on an old disk gets an erased value that this disk never had (the rest of 1237; not a regression)
 - [1342](1342-erase-misses-a-copy-after-nodes-swap-addresses.md) An erased value stayed on a follower that had swapped addresses with another node
 - [1343](1343-node-that-cannot-dial-itself-never-purges.md) A node that could not dial itself kept moved groups, and no purge ended
+- [1754](1754-compact-hides-that-a-hold-keeps-deleted-values.md) `compact --group` hid that a hold kept the deleted values
+- [1757](1757-writer-erases-a-group-and-its-timers.md) A certificate that could only write erased a group
+- [1875](1875-recipe-erases-a-group-and-then-refuses-for-a-harmless-rule.md) The recipe erases a group, and `load` then refuses for a harmless rule
 
-## Letters (38)
+## Letters (46)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -258,8 +283,16 @@ so a bug that touches two areas stands under only one.
 - [1341](1341-letters-stop-after-nodes-swap-addresses.md) Letters and moves stopped for good after two nodes swapped addresses
 - [1481](1481-revived-copy-is-dumped-without-its-letters.md) A lone node's revived copy was dumped before its letters had come again (the rest of 1285)
 - [1484](1484-storm-of-names-stalls-before-its-first-fault.md) The storm of names can stall before its first fault
+- [1705](1705-add-ends-a-held-value-unpreserved.md) A user could destroy a held value with `add`
+- [1746](1746-letter-doubles-while-its-receiver-is-down.md) A letter applied twice if its lone sender went back while the receiver was down
+- [1750](1750-dumps-of-a-copy-and-of-its-sender-both-lack-a-letter.md) Dumps of a sender and of its receiver's copy both lack a letter
+- [1756](1756-undelivered-letter-tells-readers-of-a-hold.md) An undelivered letter told a group's readers of its hold
+- [1763](1763-invalid-letter-stops-all-later-ones.md) A letter that was invalid at its receiver stopped all later ones
+- [1779](1779-invalid-letters-are-tried-for-ever.md) The letters of invalid commits were tried for ever
+- [1815](1815-zone-in-other-letter-case-gets-two-copies.md) `east` and `East` counted as two zones
+- [1873](1873-pools-dump-with-sealed-takes-an-old-copy-that-lacks-a-letter.md) A pool's dump with `--sealed` takes an old copy that lacks a letter
 
-## Retention, timers and holds (76)
+## Retention, timers and holds (102)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -337,8 +370,34 @@ so a bug that touches two areas stands under only one.
 - [1640](1640-timers-take-a-full-disks-room-for-deletes.md) Timers take the room that a full disk keeps for deletes
 - [1643](1643-damaged-timers-stop-their-groups-reads.md) Damaged timers stop all reads of their group
 - [1671](1671-stale-read-shows-an-expired-key.md) A stale read shows a key after its timer has run out
+- [1700](1700-timer-falls-on-another-key-of-its-commit.md) A timer fell on another key of its commit
+- [1703](1703-timer-of-a-deleted-key-takes-its-successor.md) The timer of a deleted key took the next value under its name
+- [1704](1704-undelivered-message-goes-with-another-keys-timer.md) An undelivered message went with another key's timer
+- [1706](1706-retried-remove-ends-a-later-hold.md) A retried `legal-hold remove` ended a later hold
+- [1724](1724-condition-passes-on-an-expired-key.md) A condition passed on a key seconds after its deadline
+- [1732](1732-chat-recipe-live-misses-expired-messages.md) The recipe `live` never told of expired or erased messages
+- [1734](1734-chat-recipe-never-clears-an-unread-count.md) The recipes could not clear a count once the latest message was deleted
+- [1737](1737-message-outlives-its-timer-by-an-outage.md) A message outlived its timer by the length of an outage
+- [1738](1738-stale-read-shows-a-message-long-after-its-deadline.md) A stale read showed a message long after its deadline
+- [1764](1764-load-fails-for-ever-on-keys-with-many-timers.md) `load` fails for ever on keys with many timers, and the recipe leaves the group empty
+- [1772](1772-one-timer-stops-a-groups-reads-after-a-move.md) After a move, one due timer stopped a group's reads for over 30 s
+- [1794](1794-hold-cannot-be-removed-while-it-stalls-timers.md) A hold that stalled its group's timers could not be removed
+- [1811](1811-hold-of-a-mistyped-group-says-secured.md) A hold on a mistyped group was called secured
+- [1812](1812-group-recipe-keeps-the-rule-that-emptied-it.md) A restored group is emptied again by the rule that emptied it
+- [1820](1820-many-groups-timers-pass-the-memory-bound.md) Many groups with a timer took a node past its memory bound
+- [1836](1836-late-timers-hold-up-other-groups-reads.md) One group's late timers held up other groups' reads on the same client
+- [1837](1837-dumps-of-one-root-differ-with-timers.md) Two dumps of one root differed if the group had a timer
+- [1838](1838-one-hold-stalls-other-groups-retention.md) One hold stalled the pool's rule for its whole range
+- [1842](1842-one-expiry-leaves-observers-nothing-to-read.md) One expiry left observers nothing to read
+- [1858](1858-rerun-of-load-brings-back-an-expired-message.md) A rerun of `load` brings back a message that has disappeared
+- [1890](1890-later-hold-lacks-a-counters-value.md) A later hold did not keep what a counter was when it was set
+- [1901](1901-loaded-value-goes-with-another-lifes-timer.md) `load --overwrite` leaves a lasting value with the timer of another life of its key
+- [1902](1902-old-timer-takes-a-value-saved-after-the-upgrade.md) A timer of 0.6.0 took a value that was saved after the upgrade
+- [1903](1903-skipped-delete-leaves-its-keys-timer.md) With `skip_unchanged`, a delete left its own commit's timer
+- [1904](1904-undelivered-value-goes-with-an-ended-timer.md) An undelivered value went with a timer that its letter had ended
+- [1928](1928-timers-on-absent-keys-take-the-room-for-deletes.md) Timers on absent keys took a full disk's room for deletes
 
-## Certificates and audit (25)
+## Certificates and audit (30)
 
 - [25](025-role-outlives-its-authority.md) A connection kept its role after its authority was removed
 - [129](129-certs-overwrites-the-key.md) `certs` overwrote the authority's key
@@ -365,8 +424,13 @@ so a bug that touches two areas stands under only one.
 - [1099](1099-scoped-list-revokes-nothing.md) A revocation list with a scope revokes nothing, in silence
 - [1282](1282-limited-certificate-spends-a-born-names-numbers.md) A limited certificate could use up the numbers of another group's client
 - [1373](1373-certificate-for-a-name-with-a-final-dot.md) `certs` makes a certificate that no handshake passes, for a name with a final dot
+- [1759](1759-resumed-snapshot-is-not-in-the-gateways-audit-log.md) A snapshot that started from a cursor was not in the gateway's audit log
+- [1760](1760-tenant-learns-the-size-of-another-tenant.md) A limited certificate learned the size of another tenant
+- [1830](1830-limited-certificate-cannot-make-an-identity.md) A limited certificate could not make an identity for its own group
+- [1835](1835-audit-log-quotes-a-whole-pattern.md) The audit log quoted a rule's whole pattern
+- [1876](1876-refused-commit-applies-once-its-sender-has-a-limited-certificate.md) A refused commit applied once its sender had a limited certificate
 
-## Forced recoveries and old disks (85)
+## Forced recoveries and old disks (97)
 
 - [10](010-two-recreates-at-once.md) Two `--recreate`s at once both succeeded
 - [29](029-second-recreate-starts-empty.md) A second `--recreate` started a partition empty
@@ -453,8 +517,20 @@ so a bug that touches two areas stands under only one.
 - [1281](1281-old-disks-go-unnoticed.md) Old disks went unnoticed, though the cluster had a catalogue
 - [1582](1582-takeover-loses-more-than-its-token.md) A takeover can lose more than its token accepted
 - [1630](1630-survivor-saves-its-tail-in-the-old-epoch.md) A forced survivor saved its uncommitted tail a moment before its new epoch
+- [1701](1701-settled-transaction-runs-without-its-guards.md) Settling an unknown `transact` overwrote a confirmed write
+- [1712](1712-woken-survivor-saves-a-commit-that-is-lost.md) A woken survivor confirmed a commit that was lost
+- [1716](1716-streamed-read-is-judged-by-the-next-header.md) A streamed read was judged by the next message's header
+- [1720](1720-mirror-says-caught-up-with-an-empty-copy.md) After a recovery, a mirror said `caught_up` while its copy was empty
+- [1742](1742-takeover-prints-a-seq-that-it-did-not-keep.md) A takeover printed a `seq` that it did not keep
+- [1743](1743-recovery-names-a-seq-above-commits-that-it-loses.md) A forced recovery named a `seq` above the commits that it lost
+- [1744](1744-check-passes-before-a-recovered-catalogue-is-filled.md) `--check` passed before a recovered catalogue was filled
+- [1786](1786-takeover-asks-only-the-standby-whose-disk-has-failed.md) A takeover asked only the standby whose disk had failed
+- [1787](1787-takeover-fails-after-the-catalogue-is-recovered.md) A takeover said to recover the catalogue, and then could not run
+- [1788](1788-new-clients-fail-at-a-standby-that-missed-the-takeover.md) After a takeover, one cut-off standby made new clients fail
+- [1813](1813-helm-rollback-removes-a-partitions-pods.md) `helm rollback` after a growth deleted all three pods of the new partition
+- [1814](1814-replace-drops-a-standby-before-the-new-one-has-a-copy.md) `cluster replace` dropped a healthy standby before the new one had anything
 
-## Dumps and loads (39)
+## Dumps and loads (46)
 
 - [27](027-load-cannot-tell-a-failed-move.md) `load` exited 0 though the keys had not moved
 - [66](066-dump-of-many-prefixes.md) A dump with 5,000 prefixes took 2.5 GB
@@ -495,8 +571,15 @@ so a bug that touches two areas stands under only one.
 - [1189](1189-lone-restart-stops-dumps-of-a-senders-directory.md) A restart of a lone node stops `dump --dir` of other partitions for five minutes (new with 1122)
 - [1214](1214-dump-refuses-after-its-receivers-move.md) A quiet group's dump is refused after its receivers move (a regression of 1194, 20c99f1f)
 - [1250](1250-stale-sealed-dump-drops-a-moved-range.md) `dump --groups --sealed --allow-stale` exits with 0 without a range that its source still keeps (a regression of 1223, 1ae8cb9d)
+- [1709](1709-dump-of-a-lost-node-lacks-its-last-saved-commits.md) The manual's rescue after a recovery missed the commits that were lost
+- [1722](1722-load-ignores-a-misspelled-field.md) `load` ignores a misspelled field, and exits 0
+- [1749](1749-load-with-max-stale-skips-a-deleted-key.md) `load --max-stale` reports success, and leaves a key out
+- [1796](1796-load-cannot-replace-large-values-under-a-hold.md) `load --overwrite` never ended in a held group with larger values
+- [1855](1855-load-takes-a-younger-key-for-its-own.md) `load` takes a younger key for one that it has just written
+- [1859](1859-rust-feed-and-dump-lack-the-lane-with-no-name.md) A Rust mirror or dump of some lanes lacked the lane with no name
+- [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
 
-## Feeds and observers (66)
+## Feeds and observers (79)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -564,8 +647,21 @@ so a bug that touches two areas stands under only one.
 - [1372](1372-async-feed-ends-in-silence.md) An async feed ends in silence after a wait for it timed out
 - [1520](1520-feeds-pass-the-gateways-memory.md) Feeds of large commits take a gateway past its memory bound
 - [1670](1670-stale-read-goes-back-behind-a-feed.md) A stale read missed what its own client had seen in a feed
+- [1713](1713-snapshots-with-the-last-release-serve-old-data.md) Three snapshots with the last release served old data
+- [1719](1719-cut-snapshot-looks-whole-over-http-1-0.md) A snapshot that was cut short looked whole over HTTP/1.0
+- [1735](1735-chat-recipe-lists-only-some-chats.md) The recipe `chats` cut a long list in silence
+- [1752](1752-reader-of-one-group-deposes-the-leader.md) A certificate that could only read one group deposed a partition's leader
+- [1799](1799-gateway-refuses-its-own-cursor-after-many-moves.md) After many moves, a gateway refused the cursor that it had given
+- [1800](1800-snapshot-of-a-scattered-pool-fails.md) A snapshot of a pool with scattered ranges failed as `too_old`
+- [1801](1801-mirror-of-many-lanes-spins-for-ever.md) A feed of 7,000 lanes said `too_old`, and its mirror spun for ever
+- [1802](1802-steady-slow-reader-is-cut-off.md) A gateway cut off a reader that never paused
+- [1803](1803-polled-async-feed-never-gets-a-commit.md) An `AsyncClient`'s feed that was polled with short waits never gave a commit
+- [1804](1804-feed-waits-for-the-dead-target-of-a-cancelled-move.md) A group's feed waited for a partition that the group had never reached
+- [1839](1839-gateways-feed-hides-a-dead-partition.md) Over HTTP, a feed of all groups never said that a partition was down
+- [1841](1841-http-feed-has-an-op-that-the-manual-lacks.md) A feed over HTTP had an op that the manual did not name
+- [1861](1861-mirrors-of-many-chats-use-up-the-descriptors.md) A mirror for each chat used up its process's descriptors
 
-## Moves and retirement (70)
+## Moves and retirement (72)
 
 - [113](113-moved-lone-node-loses-commits.md) The manual's move of a lone node lost commits
 - [320](320-unreadable-map-revives-a-superseded-node.md) A passing read error of the map revived a superseded node
@@ -637,8 +733,10 @@ so a bug that touches two areas stands under only one.
 - [1291](1291-revival-on-the-last-release-reuses-numbers.md) A revival beside 0.5.0 gave the keys of lost appends out again
 - [1331](1331-move-is-refused-for-itself.md) `cluster move` was refused for its own move
 - [1581](1581-simulator-loses-a-starting-node.md) The simulator panics when a storm stops a node that is only starting
+- [1795](1795-many-holds-and-a-move-stall-other-groups.md) With many holds, a move stalled a partition's other groups
+- [1907](1907-deleting-timed-keys-in-a-move-deposes-leaders-without-end.md) One commit that deleted many timed keys in a move deposed the target's leaders without end
 
-## Retries (57)
+## Retries (65)
 
 - [2](002-punch-leaves-the-cache.md) On btrfs, one failed write lost a saved commit and applied a refused one
 - [13](013-upgraded-identity-drops-commit.md) In a store from 0.1.0, a different commit under a used identity got a receipt and was dropped
@@ -697,8 +795,16 @@ so a bug that touches two areas stands under only one.
 - [1280](1280-retry-with-no-born-writes-a-record.md) The retry of a commit with no `born` writes a record, though it changes no shard
 - [1470](1470-gateway-refuses-a-saved-commits-retry.md) The gateway called the retry of a saved commit `refused`
 - [1641](1641-a-hold-leaves-a-keyed-commit-unknown.md) A legal hold leaves a commit with an idempotency key unknown
+- [1717](1717-saved-transaction-is-called-invalid.md) A saved `transact` was told that it was not applied
+- [1745](1745-refused-commit-comes-back-with-the-lost-nodes.md) A refused commit came back with the lost nodes
+- [1758](1758-other-groups-identities-refuse-a-tenants-commits.md) Identities that were used in other groups refuse a tenant's commits
+- [1834](1834-conflict-names-no-key-under-long-names.md) With UUIDs for names, a failed `add` names no key
+- [1854](1854-namesakes-dropped-receipts-leave-a-tenants-commit-unknown.md) A tenant's commit is unknown if a namesake has dropped the receipt for its number
+- [1863](1863-fixed-number-in-flight-is-refused-beside-light-groups.md) A fixed number of commits in flight was refused as overload beside light groups
+- [1864](1864-rust-loader-is-refused-outside-partition-0.md) A Rust loader that awaited `ready()` was refused outside partition 0
+- [1885](1885-conflict-under-a-hold-names-no-key.md) The conflict of a commit that ended too much named no key
 
-## Clients and the gateway (57)
+## Clients and the gateway (77)
 
 - [41](041-python-close-hides-outcome.md) Python's `close` hid the outcome of a commit in flight
 - [61](061-client-misses-growth.md) Clients of a one-node partition missed its growth
@@ -757,8 +863,28 @@ so a bug that touches two areas stands under only one.
 - [1190](1190-many-unsaved-names-shut-out-all-clients.md) NEW with 1147's fix: after many unsaved commits, no ordinary client can commit, even after a restart
 - [1345](1345-one-name-for-all-nodes-stays-with-the-first.md) A client that was given one name for all nodes stayed with the first
 - [1370](1370-dead-partition-freezes-the-client.md) One dead partition freezes a client's requests to healthy ones
+- [1718](1718-apply-ends-a-groups-scan-early.md) `apply` ended a group's scan early if the names were long
+- [1727](1727-paused-gateway-applies-a-keyed-commit-twice.md) A gateway that was paused for 11 minutes applied keyed commits again
+- [1728](1728-smaller-gateway-calls-a-saved-commit-invalid.md) A gateway with less memory called a saved commit's retry invalid
+- [1729](1729-denied-gateway-calls-a-saved-commit-invalid.md) A gateway whose own certificate was denied called a saved keyed commit invalid
+- [1730](1730-one-callers-large-read-makes-other-tenants-reads-invalid.md) One caller's large read made other tenants' reads invalid
+- [1731](1731-request-with-no-group-has-allowed-ones-denied.md) A request with no group had a client's allowed requests denied
+- [1753](1753-tenants-random-names-shut-out-its-neighbours.md) A tenant's random client names shut its neighbours out of new names
+- [1761](1761-one-duration-crashes-a-gateway.md) One request's duration crashed a gateway
+- [1832](1832-stopping-gateway-drops-a-taken-request.md) A stopping gateway dropped a request that it had taken
+- [1840](1840-resumed-mirror-ends-in-an-outage.md) A resumed `mirror` ended with an error in an outage
+- [1853](1853-client-adopts-a-stranger-by-its-own-clusters-map.md) A client adopts a stranger by its own cluster's map
+- [1857](1857-rust-transaction-writes-to-another-lane.md) A Rust transaction wrote to another lane than its commit named
+- [1860](1860-rust-keyed-commit-applies-behind-a-later-call.md) In Rust, a keyed commit applied behind a later call
+- [1862](1862-apply-fails-for-groups-at-a-plain-partitions-node.md) `apply` failed for lines with groups at a plain partition's node
+- [1865](1865-rust-loader-times-out-when-its-tenure-changes.md) A Rust loader's queue was refused when its range got a new tenure
+- [1874](1874-one-callers-waiting-id-still-holds-up-a-gateways-other-callers.md) A commit that waited for its name still held up a gateway's other callers (the rest of 1797)
+- [1878](1878-callers-that-gave-up-fill-a-gateway-in-one-partitions-outage.md) Callers that had given up filled a gateway in one partition's outage
+- [1879](1879-test-sends-before-its-gateway-has-stopped.md) A test sent its request before its gateway had stopped
+- [1896](1896-unoptimized-mirror-overflows-its-stack.md) An unoptimized Rust program's mirror overflowed its stack
+- [1900](1900-new-gateway-takes-a-saved-commit-for-another.md) Across the upgrade, a gateway takes the repeat of a saved keyed commit for another commit
 
-## Upgrades (8)
+## Upgrades (9)
 
 - [45](045-small-clock-jumps-of-0-1-0.md) Small clock jumps that 0.1.0 recorded hasten expiry after the upgrade
 - [200](200-status-hides-release.md) `cluster status --all` did not show the release
@@ -768,8 +894,9 @@ so a bug that touches two areas stands under only one.
 - [1106](1106-copy-from-before-the-upgrade-saves-lost-commits.md) A copy from before the upgrade saves lost commits
 - [1171](1171-manuals-kill-leaves-a-lone-node-that-will-not-upgrade.md) Manuals kill leaves a lone node that will not upgrade
 - [1316](1316-old-recipes-break-with-no-upgrade-step.md) Three recipes of 0.4.0 broke with no step in the changelog
+- [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
 
-## The cluster's control (86)
+## The cluster's control (97)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
 - [28](028-reversed-replace-says-done.md) `cluster replace NEW OLD` exited 0
@@ -857,8 +984,19 @@ so a bug that touches two areas stands under only one.
 - [1283](1283-newer-disks-do-not-bring-a-partition-back.md) Newer disks that return one at a time do not bring their partition back
 - [1344](1344-slow-name-lookups-end-a-partitions-lease.md) With a follower down, slow name lookups ended a partition's lease
 - [1431](1431-one-copy-leaves-a-partition-waiting-for-no-catalogue.md) After a later `--one-copy`, a partition waits for a catalogue that its cluster lacks
+- [1708](1708-switch-says-swapped-of-a-partition-that-stays-at-home.md) A switch said `swapped` of a partition that stayed in the old region
+- [1714](1714-disk-from-before-add-catalogue-saves-lost-commits.md) A disk from before `add-catalogue` served old data beside a catalogue that was up
+- [1762](1762-one-large-commit-stops-a-gateways-partition-for-good.md) One large commit with an `id` stopped all of a gateway's commits to a partition
+- [1783](1783-home-stops-when-the-catalogue-is-led-beyond-a-failed-link.md) Home stopped if the link failed while the catalogue was led in the standby region
+- [1784](1784-takeover-hangs-when-the-catalogue-is-led-at-home.md) A takeover could not write to a catalogue that was led at home
+- [1797](1797-one-callers-id-stops-a-gateways-healthy-partition.md) One caller's `id` stopped all of a gateway's callers on a healthy partition
+- [1856](1856-disk-from-before-add-catalogue-saves-lost-commits.md) A lone disk from before `add-catalogue` or a growth serves old data while all who know better are down
+- [1884](1884-held-chat-that-trims-itself-stalls-its-partition.md) A held chat that trimmed itself stalled its partition
+- [1893](1893-link-failure-drops-the-standbys-that-are-being-replaced.md) A failure of the link dropped healthy standbys that were being replaced
+- [1895](1895-old-lone-disk-serves-beside-a-catalogue-that-is-up.md) An old lone disk served beside a catalogue that was up, if it was not the first partition's
+- [1899](1899-catalogue-leader-behind-a-closed-port-never-gives-way.md) The catalogue's leader kept its lead behind a closed port
 
-## Replication (51)
+## Replication (57)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
 - [48](048-full-disks-lose-the-leader.md) Three copies on full disks lost their leader for good
@@ -911,8 +1049,14 @@ so a bug that touches two areas stands under only one.
 - [1317](1317-equally-full-disks-pass-the-lead-round.md) Equally full disks pass the lead round
 - [1340](1340-silent-address-stalls-catch-up.md) A follower whose address had been silent took minutes to catch up
 - [1410](1410-no-leader-after-a-relief-on-slow-disks.md) After a relief, three running nodes with slow syncs elect nobody
+- [1751](1751-scan-at-an-old-leader-shows-half-a-commit.md) A scan at a leader of 0.5.0 shows half a commit
+- [1765](1765-leader-behind-a-closed-port-never-gives-way.md) A leader whose port was closed kept its lead for ever
+- [1810](1810-last-old-node-never-catches-up.md) A partition's last node of 0.5.0 never catches up, and gets no spare
+- [1852](1852-test-of-follower-reads-assumes-no-hedge.md) A test of follower reads assumes that none is hedged
+- [1880](1880-leader-with-no-lease-cannot-be-forced.md) A leader that could get no lease could not be forced on
+- [1891](1891-leader-that-only-tenants-have-lost-keeps-its-place.md) A leader that only limited certificates have lost keeps its place
 
-## Memory and overload (13)
+## Memory and overload (15)
 
 - [77](077-memory-passes-its-bound.md) Memory passed `--memory` plus 128 MiB
 - [90](090-overload-in-bursts.md) An overload was not shed if answers came in bursts, and was fatal to a Python read
@@ -927,6 +1071,8 @@ so a bug that touches two areas stands under only one.
 - [1113](1113-machine-put-back-with-its-memory-keeps-its-line.md) A machine that is put back with its memory passes for its own later state
 - [1199](1199-held-connections-pass-the-memory-bound.md) Thousands of connections that are held back take a node past its memory bound
 - [1600](1600-small-memory-queues-at-one-lock.md) With under 512 MiB of memory, a store's threads queue at the allocator's one lock
+- [1892](1892-commits-that-wait-fill-a-gateways-memory.md) Commits that wait for a dead partition fill a gateway's memory
+- [1908](1908-deleting-timed-keys-passes-the-memory-bound.md) A commit that deletes many keys with timers takes a node past its memory bound
 
 ## The network (20)
 
@@ -951,7 +1097,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 
-## The store and its disk (115)
+## The store and its disk (129)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1068,3 +1214,17 @@ so a bug that touches two areas stands under only one.
 - [1601](1601-cold-reads-fall-off-the-rings.md) A crowd of cold reads falls off the rings, and crowds out commits
 - [1602](1602-large-node-stays-behind-after-a-crash.md) After a crash, a large lone node that has too many reads stays behind its commits
 - [1642](1642-delete-of-a-prefix-takes-no-before-seq.md) A delete of a prefix takes no `before_seq`
+- [1702](1702-keyed-commit-that-changed-nothing-applies-later.md) A keyed commit that got 200 applied later, over newer writes
+- [1715](1715-two-disks-that-go-back-a-moment-lose-a-commit.md) Two disks that go back by a moment lose a commit in silence
+- [1721](1721-mirror-of-more-lanes-lacks-their-keys.md) A mirror that was resumed with another lane lacked that lane's keys
+- [1723](1723-appended-key-in-a-string-is-saved-as-junk.md) An appended key inside a string was saved as junk
+- [1733](1733-chat-recipe-cannot-delete-an-edited-message.md) An edited message outlived its index, and could not be deleted
+- [1739](1739-listing-names-a-group-after-its-last-deadline.md) The listing named a group after its last key's deadline
+- [1793](1793-keyed-commits-take-a-full-disks-room-for-deletes.md) Keyed deletes used up a full disk's reserve
+- [1798](1798-chat-examples-crash-on-a-balancers-error.md) The Go example took a balancer's 502 for a saved commit, and both examples crashed
+- [1816](1816-chat-recipe-cannot-delete-under-a-hold.md) Under a hold the manual's recipe could delete no message
+- [1828](1828-one-callers-large-commit-fails-other-tenants-commits.md) One caller's large commit made other tenants' commits unknown
+- [1831](1831-half-closed-caller-gets-no-answer.md) A caller that half-closed got no answer, though its commit was mostly saved
+- [1833](1833-idempotency-key-makes-a-full-commit-invalid.md) An idempotency key made a commit of 100,000 operations invalid
+- [1888](1888-a-test-commits-before-its-node-has-stopped.md) A test made its commits before its node had stopped
+- [1894](1894-woken-nodes-that-were-named-off-save-a-commit-that-is-lost.md) Suspended nodes that were named with `--off` save commits that are lost, if all who could renew their lease wake together

@@ -154,16 +154,8 @@ impl Gate {
         shared: &Shared,
         limits: &mut Limits,
         commit: &Encoded,
-        is_expiry: bool,
+        purpose: Purpose,
     ) -> Result<(), Stop> {
-        // A range can leave a full disk only if that takes its seal, and a group can make room only
-        // if it takes its rule.
-        let adds_data = commit.has_puts && !(shared.info.is_pooled() && puts_only_records(commit));
-        let purpose = match (is_expiry, adds_data) {
-            (true, _) => Purpose::Expiry,
-            (false, true) => Purpose::Put,
-            (false, false) => Purpose::Delete,
-        };
         let price = self.price(shared, limits, commit);
         if !limits.fits(purpose, price) {
             let waits = purpose == Purpose::Put && self.waits(shared, limits, price);
@@ -229,6 +221,19 @@ impl Gate {
         self.batches.drain(..self.batches.len().saturating_sub(BATCHES_KEPT - 1));
         self.batches.push_back((limits.index, self.total));
         self.total = self.total + limits.spent;
+    }
+}
+
+/// What `commit` needs room for. It is judged before its timers are amended: one that is set on an absent key
+/// then becomes a delete, which frees nothing.
+pub(super) fn purpose(shared: &Shared, commit: &Encoded, is_expiry: bool) -> Purpose {
+    // A range can leave a full disk only if that takes its seal, and a group can make room only
+    // if it takes its rule.
+    let adds_data = commit.has_puts && !(shared.info.is_pooled() && puts_only_records(commit));
+    match (is_expiry, adds_data) {
+        (true, _) => Purpose::Expiry,
+        (false, true) => Purpose::Put,
+        (false, false) => Purpose::Delete,
     }
 }
 

@@ -426,6 +426,7 @@ impl<'a> Round<'a> {
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
+        let purpose = super::gate::purpose(&pipeline.shared, &encoded, reply.expiry.is_some());
         let earlier = &mut CommitReads::new(pipeline, sequencer, reach);
         let is_amended = match lives::amend((request, marks, &encoded), (seq, timing), earlier) {
             Ok(amended) => amended.map(|it| request.take_back(std::mem::replace(&mut encoded, it))),
@@ -475,8 +476,7 @@ impl<'a> Round<'a> {
         if request.handover.as_deref().is_some_and(|&(_, bytes)| !limits.take(bytes)) {
             return refuse(Cause::DiskFull, "there is no room for the clients that it takes over");
         }
-        let is_expiry = reply.expiry.is_some();
-        if let Err(stop) = sequencer.gate.admit(&pipeline.shared, limits, &encoded, is_expiry) {
+        if let Err(stop) = sequencer.gate.admit(&pipeline.shared, limits, &encoded, purpose) {
             if !is_amended {
                 request.take_back(encoded);
             }
