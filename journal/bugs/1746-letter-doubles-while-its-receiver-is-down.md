@@ -9,6 +9,8 @@ Found by: the tester of the stated limits
 
 **Fix.** Each letter of a sole voter leaves a stub. Replicated partitions still leave none for a first attempt: to go back unnoticed, most of their disks and the catalogue's would have to do so together.
 
+Bug 1933 has since kept those stubs only for clients that do not mark a resent commit.
+
 **Test.** The script, since it needs a client's lost answer and five disks that go back. Script in CI: wrong/letter-doubles-while-its-receiver-is-down
 
 **Cost.** A read and about 40 bytes at the receiver for each letter of a lone partition, for a week.

@@ -120,6 +120,8 @@ pub struct Identity {
     pub is_born_in_group: bool,
     /// Set by a client from `home`: the `revived` of the group's range before the first attempt.
     pub revived: Seq,
+    /// Set by a client that moves `born` on, if the commit has letters: whether it has done so.
+    pub is_resent: Option<bool>,
     /// Set by a node, if the commit has letters or a `born`, and its group has another `revived` now. A
     /// recovery may then have taken back an attempt's receipt, but not its letters or every copy of it.
     pub may_have_posted: bool,

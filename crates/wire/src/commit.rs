@@ -63,18 +63,35 @@ impl pb::Op {
 
 impl From<Identity> for pb::Identity {
     fn from(id: Identity) -> Self {
-        let Identity { client, number, settled_below, since, revived, .. } = id;
+        let Identity { client, number, settled_below, since, revived, is_resent, .. } = id;
         let (born, group_born) =
             if id.is_born_in_group { (None, id.born) } else { (id.born, None) };
-        Self { client, number, settled_below, since, born, group_born, revived }
+        Self { client, number, settled_below, since, born, group_born, revived, is_resent }
     }
 }
 
 impl From<pb::Identity> for Identity {
     fn from(id: pb::Identity) -> Self {
-        let pb::Identity { client, number, settled_below, since, born, group_born, revived } = id;
+        let pb::Identity {
+            client,
+            number,
+            settled_below,
+            since,
+            born,
+            group_born,
+            revived,
+            is_resent,
+        } = id;
         let (born, is_born_in_group) = (group_born.or(born), group_born.is_some());
-        Self { settled_below, since, born, is_born_in_group, revived, ..Self::new(client, number) }
+        Self {
+            settled_below,
+            since,
+            born,
+            is_born_in_group,
+            revived,
+            is_resent,
+            ..Self::new(client, number)
+        }
     }
 }
 

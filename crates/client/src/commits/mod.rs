@@ -60,6 +60,7 @@ pub(crate) struct Request {
     bare_under: Option<u64>,
     /// Whether it may change nothing, as when a condition fails.
     may_be_void: bool,
+    has_letters: bool,
     /// Whether a router has chosen its partition.
     is_routed: bool,
     /// Its time has run out, and only its identity is left.
@@ -106,7 +107,7 @@ impl Request {
         let has_place = fence != 0 && !matches!(error, CommitError::Unknown(Cause::Forgotten, _));
         let mut bare_under = self.bare_under.filter(|_| has_place);
         let identity = self.commit.id.clone().map(|id| {
-            let id = Identity { settled_below: 0, ..id.into() };
+            let id = Identity { settled_below: 0, is_resent: None, ..id.into() };
             match id.born {
                 _ if !has_place => finding_out(id),
                 None => {
@@ -166,6 +167,7 @@ impl Lane<Commits> {
             let error = unsaved(foreign, Cause::Overloaded, TOO_FAST.into());
             return done(Err(Unsaved { identity: commit.identity(), ..error.into() }));
         }
+        let has_letters = commit.has_letters;
         let Prepared { commit, cost, began, is_routed, is_empty, may_be_void, bare_under, .. } =
             commit;
         let (is_hollow, sent_under, done) = (false, (0, 0), Box::new(done));
@@ -175,6 +177,7 @@ impl Lane<Commits> {
             foreign,
             bare_under,
             may_be_void,
+            has_letters,
             is_routed,
             is_hollow,
             sent_under,
@@ -279,6 +282,10 @@ impl Traffic for Commits {
                 id.revived = Identity::OF_LONE_NODE;
             } else if self.is_lone && request.is_routed {
                 request.lone_fence = Some(fence);
+            }
+            if request.has_letters {
+                let is_moved = id.born.is_some_and(|it| it != fence);
+                id.is_resent = Some(is_moved || id.is_resent == Some(true));
             }
             id.born = Some(if request.is_hollow { !fence } else { fence });
         }

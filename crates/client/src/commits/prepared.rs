@@ -21,6 +21,7 @@ pub(crate) struct Prepared {
     pub has_room: bool,
     pub(super) is_empty: bool,
     pub(super) may_be_void: bool,
+    pub(super) has_letters: bool,
     pub(super) bare_under: Option<u64>,
 }
 
@@ -37,6 +38,7 @@ impl Prepared {
         let may_be_void = !commit.conditions.is_empty()
             || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
         let bare_under = commit.id.as_ref().and_then(bare_under);
+        let has_letters = !commit.letters.is_empty();
         let commit = EncodedCommit::from(commit);
         let length =
             commit.checked_len().map_err(|it| CommitError::Invalid(it.message().into()))?;
@@ -50,6 +52,7 @@ impl Prepared {
             has_room: false,
             is_empty: parts == 1,
             may_be_void,
+            has_letters,
         })
     }
 

@@ -254,13 +254,16 @@ impl Placer<'_> {
                     return Err(CommitError::Refused(Cause::Moved, not_here(&group)));
                 }
                 seat.inspect(|_| view.meter.count(position));
+                self.bar_resent(store, commit);
                 let is_in_doubt = seat.is_some_and(|it| {
                     may_lack_attempt((&view.survey, store), it, commit)
                         || self.may_be_of_lost_run(store, commit)
                 });
                 let placed = TRANSLATOR.with_borrow_mut(|it| {
                     if !commit.letters.is_empty() {
-                        let may_be_undone = is_in_doubt || self.1.standing().is_lone();
+                        // A repeat that says so is barred, so only the others need a stub to stop them.
+                        let tells = commit.id.as_ref().is_some_and(|id| id.is_resent.is_some());
+                        let may_be_undone = is_in_doubt || !tells && self.1.standing().is_lone();
                         it.author = Author::of(store, may_be_undone, commit.id.as_ref());
                     }
                     it.level = self.2.as_ref().map(|upgrade| upgrade.level);
@@ -271,6 +274,16 @@ impl Placer<'_> {
             }
         };
         placed.map_err(CommitError::Invalid)
+    }
+
+    /// Has `commit` only looked up, if it was first sent to a run that this disk may lack. That run's
+    /// letters left no stubs.
+    fn bar_resent(&self, store: &Store, commit: &mut Commit) {
+        if let Some(id) = commit.id.as_mut().filter(|id| id.is_resent == Some(true))
+            && self.1.may_be_on_old_disk()
+        {
+            id.born = Some(!store.fence());
+        }
     }
 
     /// Whether a run that this disk lacks may have posted the letters of `commit`.

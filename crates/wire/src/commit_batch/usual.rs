@@ -41,6 +41,8 @@ fn identity(mut fields: Fields<'_>) -> Option<pb::Identity> {
         born: fields.fixed(5)?,
         group_born: fields.fixed(6)?,
         revived: fields.number(7)?.unwrap_or(0),
+        // Only a commit with letters has it.
+        is_resent: None,
     };
     fields.end(id)
 }

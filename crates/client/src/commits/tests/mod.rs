@@ -15,6 +15,7 @@ fn slot(commit: Commit) -> Slot<Request> {
         commit: commit.into(),
         is_empty: false,
         may_be_void: false,
+        has_letters: false,
         is_routed: false,
         is_hollow: false,
         sent_under: (0, 0),
