@@ -272,3 +272,18 @@ Running nodes of 0.5.0 are now refused, so the tests that needed one beside this
 | `testing/upgrade` | No failed move is excused. Timers must work throughout, where they had to be refused |
 | The control simulation's upgrade | No longer expects a hold or an erasure to be refused |
 | `dump-of-groups-fails-on-a-bad-watermark` | Its stopped store needs a flag since bug 1750, and has `--allow-stale`, which still reads the stamp |
+
+## With the fixes after 0.6.0
+
+The testers of the fixes read these, and had written none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_take_that_arrives_between_two_verdicts_does_not_apply` | Catches both verdicts, where it relied on the order of their arrival | As strict |
+| `reads_spread_over_followers_only_on_request` | Any of many bursts may reach both followers, where one had to. It adds that a burst ends beside a frozen one | **Slightly weaker.** See bug 1852 |
+| `promise/one-expiry-leaves-observers-nothing-to-read` | Passes with `--durable`, and checks the value | **Weaker** in that the old flags no longer answer |
+| `every_request_leaves_in_order_and_none_is_left_waiting` | Orders each group's and each name's commits, where it ordered a range's requests | **Weaker on purpose.** It is what the manual promises |
+| `a-hold-leaves-a-keyed-commit-unknown` | Meets a conflict, where it met `held` | As strict, but it no longer reaches that record |
+| The groups' storm, in `checks.rs` | Allows the timers' index of a live copy | It would miss a leaked entry there |
+| The scripts of holds | Put a key first | As strict |
+| The scripts of 1751, 1810 and 1849 | Run beside 0.6.0 | They guard against a return, and show no fix, since their faults needed 0.5.0 |

@@ -288,3 +288,27 @@ On `be9440ec`, 655,000 follower reads under faults each showed what was saved be
 - `find_owner`, for a listing of groups, and a feed that has lost its positions still ask every partition.
 - `regions::receipts_cursors_letters_timers_rules_and_holds_outlast_a_switch` once waited in vain for a commit, on overloaded cores. By reading, its feed printed a cursor before its snapshot, which then held the commit. The test now awaits the snapshot. Which of its three waits failed is not known.
 - With 93 nodes on three overloaded cores, `cluster init` once ended with "no answer".
+
+## Seen after 0.6.0, with no script yet
+
+Each has a number, so that it is not forgotten. None is traced. One that gets a script moves to `journal/bugs`.
+
+| Bug | The tester of | What was seen |
+|---|---|---|
+| 1909 | the core | A follower showed a key 0.124 s past its timer's 100 ms, just after its leader was paused. On 0.6.0. |
+| 1910 | the core | Behind 1.5 million outboxes, a letter between two other groups had not arrived after 30 s. See 1869. |
+| 1911 | the clients | A read that the client's own certificate does not allow is `refused` in `apply`, where such a commit is `invalid`. On 0.6.0. |
+| 1912 | the clients | A second `load --group` of a dump with ages changes the root and the versions. The manual says that it changes nothing. |
+| 1913 | the operator's tools | After a `cluster restore` beside the old catalogue, onto the old standby region's zones, the old order of regions stays, and `region add` is refused until `region remove`. |
+| 1914 | the operator's tools | Just after one `cluster restore` with kept letters, two dumps failed with "letters on their way". |
+| 1915 | the operator's tools | A purge beside a retirement's end failed with "that partition has been retired". |
+| 1916 | the operator's tools | `backup check` passes with `leases/` removed, though `--at` is then refused for the idle time since the last backup. |
+| 1917 | the operator's tools | Keys expired up to 44 s late around reboots. |
+| 1918 | the callers' fixes | `dump --dir` says "no node runs here" while a node that doubts its disk runs there. |
+| 1919 | the callers' fixes | 100,000 guarded deletes over 990 lanes count as 399,999 parts, where the manual suggests 200,990. |
+| 1920 | the fixes of retries and holds | 16 held groups each deleted a range of 28 MB at once. The node took 189 MiB against a bound of 160, and another group's commit waited 4.9 s. See 1825. |
+| 1921 | the regions' fixes | `force-recover` on a follower, at once after the others' death, fails after 10 s, and works when it is run again. Five times, once on 0.6.0. |
+| 1922 | the regions' fixes | `cluster status` said of a leader whose lease had ended that it takes too long to save. Its disk was sound. |
+| 1923 | the regions' fixes | At level 5 an upgraded leader takes a `delete_range` under a hold, and one of 0.6.0 refuses it. The values were preserved. |
+| 1924 | the regions' fixes | `cluster restore --dry-run` with no topology prints the saved zones, and the real run takes the nodes' own. |
+| 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
