@@ -30,6 +30,7 @@ mod members;
 mod route;
 mod search;
 mod succession;
+mod turnstile;
 mod unnamed;
 mod window;
 
@@ -52,7 +53,6 @@ mod compact;
 mod erase;
 mod inspect;
 mod transact;
-mod turnstile;
 
 pub mod hosted;
 

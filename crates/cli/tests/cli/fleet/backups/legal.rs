@@ -64,15 +64,14 @@ fn a_secured_hold_stays_so_when_its_range_gets_a_new_tenure() {
     init_a_pool(&rig, 8);
     last(&rig, "put --group=g k v");
     last(&rig, "legal-hold set --group=g --name=first");
-    // No later backup can be made.
-    let place = all.path().join("partition-0");
-    eventually("the place is blocked", || {
-        let _ = fs::remove_dir_all(&place);
-        fs::write(&place, "").ok()
-    });
+    slow_down_backups(&mut rig, 0);
+    let secured = || {
+        let holds = rig.call(&["legal-hold", "list"]).run().success().lines();
+        Vec::from_iter(holds.iter().map(|it| it["secured"].clone()))
+    };
+    eventually("it has found its backups", || (secured() == [true]).then_some(()));
     last(&rig, "legal-hold set --group=g --name=second --no-wait");
-    let holds = rig.call(&["legal-hold", "list"]).run().success().lines();
-    assert_eq!(Vec::from_iter(holds.iter().map(|it| &it["secured"])), [true, false]);
+    assert_eq!(secured(), [true, false]);
 }
 
 #[test]
