@@ -5,7 +5,7 @@
 //!    is late, such a read waits. No commit sees it after the deadline at all.
 //! 3. Only a saved delete hides it from a linearizable read, so all copies agree and nothing reappears.
 //! 4. Nothing is written until a timer is due, and then only its key's shard and the copy's first.
-//! 5. Any delete of the key ends its timer. The store sees to that, by the [index](timers::index).
+//! 5. Any delete of the key ends its timer. The store sees to that, by the [index].
 
 #[cfg(feature = "host")]
 mod agenda;
