@@ -264,6 +264,7 @@ test("timers delete their keys, and a feed names those", async (t) => {
   assert.throws(() => new Commit().put("c", "k", "", { expireAfter: 1000 }), TypeError);
   const feed = acme.follow();
   await feed.next();
+  await acme.commit(new Commit().put("c", "read", ""));
   const commit = new Commit().append("c", "m/", "hi", expiry).put("c", "k", "", expiry);
   const { appended } = await acme.commit(commit.delete("c", "read", { afterMs: 1000 }));
   for await (const { events } of feed) {

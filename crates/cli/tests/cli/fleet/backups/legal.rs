@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -64,14 +65,14 @@ fn a_secured_hold_stays_so_when_its_range_gets_a_new_tenure() {
     init_a_pool(&rig, 8);
     last(&rig, "put --group=g k v");
     last(&rig, "legal-hold set --group=g --name=first");
-    slow_down_backups(&mut rig, 0);
-    let secured = || {
-        let holds = rig.call(&["legal-hold", "list"]).run().success().lines();
-        Vec::from_iter(holds.iter().map(|it| it["secured"].clone()))
-    };
-    eventually("it has found its backups", || (secured() == [true]).then_some(()));
+    // No later backup can be made. The node must never find its place empty, which unsecures all.
+    let blocker = all.path().join("blocker");
+    fs::write(&blocker, "").unwrap();
+    let place = all.path().join("partition-0");
+    renameat_with(CWD, &blocker, CWD, &place, RenameFlags::EXCHANGE).unwrap();
     last(&rig, "legal-hold set --group=g --name=second --no-wait");
-    assert_eq!(secured(), [true, false]);
+    let holds = rig.call(&["legal-hold", "list"]).run().success().lines();
+    assert_eq!(Vec::from_iter(holds.iter().map(|it| &it["secured"])), [true, false]);
 }
 
 #[test]
