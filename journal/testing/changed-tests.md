@@ -289,3 +289,5 @@ The testers of the fixes read these, and had written none of them.
 | The scripts of 1751, 1810 and 1849 | Run beside 0.6.0 | They guard against a return, and show no fix, since their faults needed 0.5.0 |
 
 Nobody else has read these two. TypeScript's test of timers first puts the key that its `delete` with `afterMs` names, since a timer on an absent key now does nothing. The test of bug 1741 blocks its place in one step.
+
+`stuck/full-lone-node-erases-nothing-after-a-restart` dumps a second time after the error of bug 1929, and after no other. Its earlier form is that bug's test.

@@ -3,6 +3,9 @@
 A group that has nothing to do with letters fills a lone node's disk. A letter to another group then
 waits for room. The node is restarted. The first group must still be dumped and erased. With
 `control` there is no restart.
+
+A full disk may end a dump's snapshot, which is bug 1929. That dump starts again, as it is told to,
+unless the script has `once`.
 """
 
 from isolation import isolate
@@ -50,7 +53,10 @@ fill()
 letter = {"group": receiver, "ops": put(50_000)}
 run("apply", *pool.at, stdin=lines([{"group": sender, "ops": put(1), "send": [letter]}] * 100))
 restart()
-done = [call(it, *bulk, "--timeout", "15s") for it in ("dump", "erase")]
+dump = call("dump", *bulk, "--timeout", "15s")
+if "this snapshot is gone" in dump.stderr and "once" not in sys.argv:
+    dump = call("dump", *bulk, "--timeout", "15s")
+done = [dump, call("erase", *bulk, "--timeout", "15s")]
 verdict(
     not any(it.returncode for it in done),
     f"dump and erase exit {[it.returncode for it in done]}: {done[1].stderr} {done[0].stderr}",
