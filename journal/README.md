@@ -245,6 +245,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [cost-of-fixes](figures/cost-of-fixes.md) | What the fixes cost in speed, taken together |
 | [closing-losses](figures/closing-losses.md) | What format 3 and its fixes cost, their records under faults, and the tests that got weaker |
 | [cost-after-0.4.0](figures/cost-after-0.4.0.md) | What those fixes cost in speed, taken together |
+| [cost-after-0.6.0](figures/cost-after-0.6.0.md) | What the fixes after 0.6.0 cost in speed, in the production setting |
 | [cost-after-0.5.0](figures/cost-after-0.5.0.md) | What the fixes after 0.5.0 cost in speed, in the production setting |
 
 ## Patches: `patches/`

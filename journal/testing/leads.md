@@ -293,7 +293,7 @@ On `be9440ec`, 655,000 follower reads under faults each showed what was saved be
 
 Each has a number, so that it is not forgotten. None is traced. One that gets a script moves to `journal/bugs`.
 
-| Bug | The tester of | What was seen |
+| Bug | Seen by the tester of | What was seen |
 |---|---|---|
 | 1909 | the core | A follower showed a key 0.124 s past its timer's 100 ms, just after its leader was paused. On 0.6.0. |
 | 1910 | the core | Behind 1.5 million outboxes, a letter between two other groups had not arrived after 30 s. See 1869. |
@@ -312,3 +312,5 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1923 | the regions' fixes | At level 5 an upgraded leader takes a `delete_range` under a hold, and one of 0.6.0 refuses it. The values were preserved. |
 | 1924 | the regions' fixes | `cluster restore --dry-run` with no topology prints the saved zones, and the real run takes the nodes' own. |
 | 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
+| 1889 | CI | At a load of 100, `lose/abandoned-recovery-keeps-the-backups` met a second fork after its take-over. It held in five more runs |
+| 1897 | the control simulation | `control-sim`'s operator never gives `cluster replace --off` for a second replacement in the catalogue, so some seeds of its forced recoveries fail, on 0.6.0 too |
