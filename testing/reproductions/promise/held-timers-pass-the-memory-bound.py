@@ -17,7 +17,7 @@ BOUND = 32 + 128
 pool = Pool(partitions=1, replicas=3).form()
 groups, keys = [f"u/{n}" for n in range(12)], [f"m/{n}" for n in range(24)]
 for group in groups * ("control" not in sys.argv):
-    run("put", *pool.at, "--group", group, "first", "v")
+    run("put", *pool.at, "--group", group, "--lane", "c/9", keys[0], "v")
     run("legal-hold", "set", *pool.at, "--group", group, "--name", "case-114")
 
 

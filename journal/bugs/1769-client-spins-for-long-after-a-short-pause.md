@@ -1,0 +1,16 @@
+# 1769. After a short pause, a busy client spins and saves nothing for seconds
+
+Status: open
+Found by: the tester of the limits
+
+**Trigger.** A client on one core sends 7,000 commits and 35,000 reads a second, with timers. Its node has syncs of 25 ms, and is paused for 4 s.
+
+**How it showed.** 4 of 4. The client then saved nothing in 3 to 14 of 20 seconds, while the node answered another. The control, with no timers, has no such second. Syncs of 10 ms gave 4 of 5. With quick syncs it showed only on a crowded machine. A client on four cores once refused nearly all reads for 20 s.
+
+**Cause.** Fairly sure, from profiles. Shedding leaves many empty slots in the window of reads. `Window::peek` in `crates/client/src/window.rs` walks them all on every turn of `Pump::stream`. Reads that waited for timers are answered singly, so there are thousands of turns.
+
+**Fix** (not tried). Move `next_index` past slots that are removed.
+
+**Elsewhere.** Some reads from disk also come singly: see K15. Gateways share this code.
+
+**Test.** `stuck/client-spins-for-long-after-a-short-pause`, which is expected to fail.

@@ -1,0 +1,16 @@
+# 1809. Under a real kubelet's hosts file, uninstalled pods do not stop
+
+Status: open
+Found by: a tester of 0.6.0
+
+**Trigger.** `helm uninstall`, where each pod's `/etc/hosts` has its own full name. A real kubelet writes that line for every pod of a StatefulSet, in `managedHostsFileContent`. The project's stand-in does not, so the script adds it.
+
+**How it showed.** 2 of 2. After 120 s, 4 of 6 pods are still in their stop hooks. Nothing ends that before `longestDrainSeconds`, which is a day. They keep their names and volumes, which a new install needs. Without the line, all six stop. No real kubelet was run.
+
+**Cause.** The hook in `deploy/chart/templates/nodes.yaml` asks `getent hosts "$NODE_HOST"`, which always succeeds from that file.
+
+**Fix.** Not tried. Look up the peers' Service, or use `getent -s dns`. Have the stand-in write the pod's own line.
+
+**Elsewhere.** The deletion of the namespace runs the same hook.
+
+**Test.** `stuck/uninstalled-pods-wait-a-day-to-stop`, which is expected to fail.

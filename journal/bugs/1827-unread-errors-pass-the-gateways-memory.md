@@ -1,0 +1,16 @@
+# 1827. A gateway's errors repeat the request, and are not counted
+
+Status: open
+Found by: the tester of the clients
+
+**Trigger.** A caller's mistake: `ops` is encoded twice, and so is a string of 6 MB. 40 callers send that, and read only the status.
+
+**How it showed.** 2 of 2. Each error has all 6 MB. With `--memory 64MiB` the gateway took 446 and 448 MiB, and gave no 429. Control, a misspelled field in a request of that size: 44 MiB. The read role is not even needed, by reading, since the request is parsed before its rights are checked.
+
+**Cause.** `explain` in `crates/cli/src/json/request.rs` passes on the parser's message, which quotes the whole string. `Gateway::apply` then drops the request's room, and `Trouble` becomes a reply that holds none.
+
+**Fix.** Not tried. Cut the message to a few hundred bytes.
+
+**Elsewhere.** An unknown field's name, and a bad duration. `apply` prints the same message, so a log can get whole messages of users.
+
+**Test.** `promise/unread-errors-pass-the-gateways-memory`, which is expected to fail.

@@ -1,0 +1,16 @@
+# 1850. A node judges the wrong cores if some CPUs are offline
+
+Status: open
+Found by: a tester of 0.6.0
+
+**Trigger.** A CPU with a lower number than the node's is offline. Linux then leaves its line out of `/proc/stat`. The script shows the node such a file, and takes no real CPU offline. Busy programs then come to the node's two cores.
+
+**How it showed.** 3 of 3. Its threads stay confined to one core each, in 10 of 10 looks. With no line missing they are let go, 2 of 2. The cost in latency was not measured.
+
+**Cause.** `procfs` gives `cpu_time` in the order of the lines, and drops their names. `Spell::between` in `crates/server/src/placement.rs` indexes it by a CPU's number.
+
+**Fix.** Not tried. Read the number in each `cpuN` line.
+
+**Elsewhere.** `Totals::read` in `crates/server/src/cluster/core_watch.rs` does the same, and it decides whether a leader is starved. That was not tried.
+
+**Test.** `promise/node-judges-the-wrong-cores-if-some-are-offline`, which is expected to fail.
