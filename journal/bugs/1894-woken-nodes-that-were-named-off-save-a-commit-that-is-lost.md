@@ -13,3 +13,5 @@ So to close this, every pause of a whole partition would have to wait for the ca
 **Test.** `lose/woken-nodes-that-were-named-off-save-a-commit-that-is-lost`, and with `zones`. Both are expected to fail.
 
 **Cost.** None.
+
+**A second reader** agrees that the sleepers cannot tell the two runs apart, but calls this a trade-off and no proof. A forced recovery could refuse a survivor that the catalogue knows to have been replaced, which is the first case. That is yet to be tried.

@@ -4,7 +4,7 @@
 so a bug that touches two areas stands under only one.
 [Known issues](../../docs/known-issues.md) lists those that are still open.
 
-## Backups and restores (196)
+## Backups and restores (199)
 
 - [17](017-schedule-stops-after-crash.md) Scheduled backups stopped in silence after a crash
 - [18](018-time-zone-ignored.md) A time's offset was dropped if it had a fraction
@@ -191,6 +191,7 @@ so a bug that touches two areas stands under only one.
 - [1747](1747-restore-that-is-run-again-lowers-appended-keys.md) A second restore before any new backup lowered appended keys
 - [1748](1748-append-after-a-restore-reuses-a-lost-imported-number.md) After a restore, an append got a lost message's key
 - [1755](1755-erased-value-stays-in-a-quiet-partitions-backups.md) An erased value stayed in a quiet partition's backups
+- [1844](1844-dump-to-a-time-has-the-last-backups-ages.md) A dump to a time gives the ages of the backup before
 - [1848](1848-restore-at-the-old-addresses-refuses-standbys.md) A restore at the old addresses refused a cluster that had standbys
 - [1849](1849-backups-stop-when-the-last-old-node-dies.md) Backups stop when a partition's last old node dies
 - [1866](1866-followers-fast-clock-makes-a-restore-early.md) A follower's fast clock made `--at` give a much earlier state
@@ -202,8 +203,10 @@ so a bug that touches two areas stands under only one.
 - [1886](1886-replay-after-a-groups-restore-doubles-its-letter.md) After one group was restored, a late replay delivered its letter twice
 - [1905](1905-restore-after-a-move-brings-back-an-expired-message.md) A restore to before a move brought back a message that had disappeared
 - [1926](1926-refused-later-backup-stops-an-earlier-ones-restore.md) A later backup that was refused stopped the restore of an earlier one
+- [1927](1927-test-of-secured-holds-removes-its-backups.md) A test of secured holds removes their backups
+- [1931](1931-restore-to-a-moment-of-doubt-lets-a-repeat-apply-twice.md) After a group is restored to a moment at which a commit's key was in doubt, the repeat of that commit applies a second time
 
-## Erasure (37)
+## Erasure (40)
 
 - [23](023-purge-keeps-deleted-value.md) A purge left a deleted or expired value in a live table
 - [87](087-purge-leaves-deleted-key.md) A purge left deleted keys in the manifest's pages
@@ -241,9 +244,12 @@ so a bug that touches two areas stands under only one.
 - [1343](1343-node-that-cannot-dial-itself-never-purges.md) A node that could not dial itself kept moved groups, and no purge ended
 - [1754](1754-compact-hides-that-a-hold-keeps-deleted-values.md) `compact --group` hid that a hold kept the deleted values
 - [1757](1757-writer-erases-a-group-and-its-timers.md) A certificate that could only write erased a group
+- [1773](1773-erase-fails-in-a-pool-of-many-users.md) `erase` fails in a pool of many users
+- [1870](1870-dump-or-erase-of-a-large-channel-passes-the-memory-bound.md) A dump or an erasure of a large channel passes the memory bound
 - [1875](1875-recipe-erases-a-group-and-then-refuses-for-a-harmless-rule.md) The recipe erases a group, and `load` then refuses for a harmless rule
+- [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
 
-## Letters (46)
+## Letters (50)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -288,11 +294,15 @@ so a bug that touches two areas stands under only one.
 - [1750](1750-dumps-of-a-copy-and-of-its-sender-both-lack-a-letter.md) Dumps of a sender and of its receiver's copy both lack a letter
 - [1756](1756-undelivered-letter-tells-readers-of-a-hold.md) An undelivered letter told a group's readers of its hold
 - [1763](1763-invalid-letter-stops-all-later-ones.md) A letter that was invalid at its receiver stopped all later ones
+- [1774](1774-letters-for-a-dead-partition-slow-all-their-senders.md) Letters for a dead partition slow every partition that sends them
+- [1778](1778-letters-wait-behind-all-kept-ones-after-a-failover.md) After a failover, a letter queues behind all that have already arrived
 - [1779](1779-invalid-letters-are-tried-for-ever.md) The letters of invalid commits were tried for ever
 - [1815](1815-zone-in-other-letter-case-gets-two-copies.md) `east` and `East` counted as two zones
+- [1869](1869-burst-of-letters-passes-the-memory-bound.md) A burst of letters between many pairs passes the memory bound
+- [1872](1872-small-letters-after-an-outage-pass-the-memory-bound.md) Small letters that have waited out an outage take their sender to 2 GiB
 - [1873](1873-pools-dump-with-sealed-takes-an-old-copy-that-lacks-a-letter.md) A pool's dump with `--sealed` takes an old copy that lacks a letter
 
-## Retention, timers and holds (102)
+## Retention, timers and holds (106)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -385,19 +395,23 @@ so a bug that touches two areas stands under only one.
 - [1811](1811-hold-of-a-mistyped-group-says-secured.md) A hold on a mistyped group was called secured
 - [1812](1812-group-recipe-keeps-the-rule-that-emptied-it.md) A restored group is emptied again by the rule that emptied it
 - [1820](1820-many-groups-timers-pass-the-memory-bound.md) Many groups with a timer took a node past its memory bound
+- [1825](1825-held-timers-pass-the-memory-bound.md) Timers of held groups take a leader past its memory bound
 - [1836](1836-late-timers-hold-up-other-groups-reads.md) One group's late timers held up other groups' reads on the same client
 - [1837](1837-dumps-of-one-root-differ-with-timers.md) Two dumps of one root differed if the group had a timer
 - [1838](1838-one-hold-stalls-other-groups-retention.md) One hold stalled the pool's rule for its whole range
 - [1842](1842-one-expiry-leaves-observers-nothing-to-read.md) One expiry left observers nothing to read
+- [1843](1843-expiry-of-one-lane-spares-loaded-keys.md) The manual's way to expire one lane spares keys that were loaded
 - [1858](1858-rerun-of-load-brings-back-an-expired-message.md) A rerun of `load` brings back a message that has disappeared
+- [1871](1871-expiries-of-many-lanes-pass-the-memory-bound.md) Expiries of many lanes pass the memory bound
 - [1890](1890-later-hold-lacks-a-counters-value.md) A later hold did not keep what a counter was when it was set
 - [1901](1901-loaded-value-goes-with-another-lifes-timer.md) `load --overwrite` leaves a lasting value with the timer of another life of its key
 - [1902](1902-old-timer-takes-a-value-saved-after-the-upgrade.md) A timer of 0.6.0 took a value that was saved after the upgrade
 - [1903](1903-skipped-delete-leaves-its-keys-timer.md) With `skip_unchanged`, a delete left its own commit's timer
 - [1904](1904-undelivered-value-goes-with-an-ended-timer.md) An undelivered value went with a timer that its letter had ended
+- [1906](1906-flood-of-timers-is-slower-than-in-the-last-release.md) A flood of timers takes three times as long as in 0.6.0
 - [1928](1928-timers-on-absent-keys-take-the-room-for-deletes.md) Timers on absent keys took a full disk's room for deletes
 
-## Certificates and audit (30)
+## Certificates and audit (32)
 
 - [25](025-role-outlives-its-authority.md) A connection kept its role after its authority was removed
 - [129](129-certs-overwrites-the-key.md) `certs` overwrote the authority's key
@@ -426,11 +440,13 @@ so a bug that touches two areas stands under only one.
 - [1373](1373-certificate-for-a-name-with-a-final-dot.md) `certs` makes a certificate that no handshake passes, for a name with a final dot
 - [1759](1759-resumed-snapshot-is-not-in-the-gateways-audit-log.md) A snapshot that started from a cursor was not in the gateway's audit log
 - [1760](1760-tenant-learns-the-size-of-another-tenant.md) A limited certificate learned the size of another tenant
+- [1805](1805-node-takes-a-certificate-that-lacks-its-name.md) Running nodes take a certificate that lacks their own name
+- [1806](1806-node-refuses-its-mended-certificate.md) A node that started on a wrong certificate refuses the right one
 - [1830](1830-limited-certificate-cannot-make-an-identity.md) A limited certificate could not make an identity for its own group
 - [1835](1835-audit-log-quotes-a-whole-pattern.md) The audit log quoted a rule's whole pattern
 - [1876](1876-refused-commit-applies-once-its-sender-has-a-limited-certificate.md) A refused commit applied once its sender had a limited certificate
 
-## Forced recoveries and old disks (97)
+## Forced recoveries and old disks (101)
 
 - [10](010-two-recreates-at-once.md) Two `--recreate`s at once both succeeded
 - [29](029-second-recreate-starts-empty.md) A second `--recreate` started a partition empty
@@ -524,13 +540,17 @@ so a bug that touches two areas stands under only one.
 - [1742](1742-takeover-prints-a-seq-that-it-did-not-keep.md) A takeover printed a `seq` that it did not keep
 - [1743](1743-recovery-names-a-seq-above-commits-that-it-loses.md) A forced recovery named a `seq` above the commits that it lost
 - [1744](1744-check-passes-before-a-recovered-catalogue-is-filled.md) `--check` passed before a recovered catalogue was filled
+- [1785](1785-three-sound-voters-stop-for-a-standby-and-the-catalogue.md) Three sound voters stop for one standby and the catalogue
 - [1786](1786-takeover-asks-only-the-standby-whose-disk-has-failed.md) A takeover asked only the standby whose disk had failed
 - [1787](1787-takeover-fails-after-the-catalogue-is-recovered.md) A takeover said to recover the catalogue, and then could not run
 - [1788](1788-new-clients-fail-at-a-standby-that-missed-the-takeover.md) After a takeover, one cut-off standby made new clients fail
+- [1789](1789-stale-feed-gets-nothing-from-a-standby.md) A feed with `max_stale` never gets a commit from a standby
+- [1791](1791-stale-reads-stay-with-a-standby-that-cannot-follow.md) One cut-off standby stops a stale client's reads, though five copies are current
+- [1792](1792-replaced-survivor-stops-a-healthy-partition.md) A replaced survivor that boots stops a healthy partition
 - [1813](1813-helm-rollback-removes-a-partitions-pods.md) `helm rollback` after a growth deleted all three pods of the new partition
 - [1814](1814-replace-drops-a-standby-before-the-new-one-has-a-copy.md) `cluster replace` dropped a healthy standby before the new one had anything
 
-## Dumps and loads (46)
+## Dumps and loads (48)
 
 - [27](027-load-cannot-tell-a-failed-move.md) `load` exited 0 though the keys had not moved
 - [66](066-dump-of-many-prefixes.md) A dump with 5,000 prefixes took 2.5 GB
@@ -575,11 +595,13 @@ so a bug that touches two areas stands under only one.
 - [1722](1722-load-ignores-a-misspelled-field.md) `load` ignores a misspelled field, and exits 0
 - [1749](1749-load-with-max-stale-skips-a-deleted-key.md) `load --max-stale` reports success, and leaves a key out
 - [1796](1796-load-cannot-replace-large-values-under-a-hold.md) `load --overwrite` never ended in a held group with larger values
+- [1851](1851-placement-misses-a-quota-that-comes-later.md) Placement starts under a quota that came after the node's start
 - [1855](1855-load-takes-a-younger-key-for-its-own.md) `load` takes a younger key for one that it has just written
 - [1859](1859-rust-feed-and-dump-lack-the-lane-with-no-name.md) A Rust mirror or dump of some lanes lacked the lane with no name
 - [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
+- [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 
-## Feeds and observers (79)
+## Feeds and observers (83)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -651,17 +673,21 @@ so a bug that touches two areas stands under only one.
 - [1719](1719-cut-snapshot-looks-whole-over-http-1-0.md) A snapshot that was cut short looked whole over HTTP/1.0
 - [1735](1735-chat-recipe-lists-only-some-chats.md) The recipe `chats` cut a long list in silence
 - [1752](1752-reader-of-one-group-deposes-the-leader.md) A certificate that could only read one group deposed a partition's leader
+- [1771](1771-feed-that-saves-each-cursor-falls-ever-further-behind.md) A feed whose consumer saves each cursor falls ever further behind
+- [1790](1790-stale-reader-waits-for-commits-that-it-never-saw.md) A stale reader stops when home is lost, for a commit that it never saw
 - [1799](1799-gateway-refuses-its-own-cursor-after-many-moves.md) After many moves, a gateway refused the cursor that it had given
 - [1800](1800-snapshot-of-a-scattered-pool-fails.md) A snapshot of a pool with scattered ranges failed as `too_old`
 - [1801](1801-mirror-of-many-lanes-spins-for-ever.md) A feed of 7,000 lanes said `too_old`, and its mirror spun for ever
 - [1802](1802-steady-slow-reader-is-cut-off.md) A gateway cut off a reader that never paused
 - [1803](1803-polled-async-feed-never-gets-a-commit.md) An `AsyncClient`'s feed that was polled with short waits never gave a commit
 - [1804](1804-feed-waits-for-the-dead-target-of-a-cancelled-move.md) A group's feed waited for a partition that the group had never reached
+- [1826](1826-many-snapshots-pass-the-gateways-memory.md) Many feeds take a gateway to twice its `--memory`
 - [1839](1839-gateways-feed-hides-a-dead-partition.md) Over HTTP, a feed of all groups never said that a partition was down
 - [1841](1841-http-feed-has-an-op-that-the-manual-lacks.md) A feed over HTTP had an op that the manual did not name
 - [1861](1861-mirrors-of-many-chats-use-up-the-descriptors.md) A mirror for each chat used up its process's descriptors
+- [1898](1898-namesake-stops-a-commit-whose-since-shows-it-is-new.md) A namesake stops a commit whose `since` shows that it is new
 
-## Moves and retirement (72)
+## Moves and retirement (77)
 
 - [113](113-moved-lone-node-loses-commits.md) The manual's move of a lone node lost commits
 - [320](320-unreadable-map-revives-a-superseded-node.md) A passing read error of the map revived a superseded node
@@ -733,10 +759,15 @@ so a bug that touches two areas stands under only one.
 - [1291](1291-revival-on-the-last-release-reuses-numbers.md) A revival beside 0.5.0 gave the keys of lost appends out again
 - [1331](1331-move-is-refused-for-itself.md) `cluster move` was refused for its own move
 - [1581](1581-simulator-loses-a-starting-node.md) The simulator panics when a storm stops a node that is only starting
+- [1775](1775-one-commit-in-a-move-stops-its-target.md) One large commit of a moving group stops the whole target partition
+- [1776](1776-one-slow-follower-stops-balancing-and-retirement.md) One slow or full follower stops its partition's balancing and retirement
+- [1777](1777-moves-of-small-groups-use-up-their-targets-room-for-names.md) Moves of small groups use up their target's room for client names
+- [1780](1780-move-waits-on-damage-that-nobody-is-told-of.md) A move waits on damage in its source's history, and nothing repairs it
+- [1781](1781-retirement-never-ends-with-a-dead-node.md) A retirement never ends if one of its partition's machines is dead
 - [1795](1795-many-holds-and-a-move-stall-other-groups.md) With many holds, a move stalled a partition's other groups
 - [1907](1907-deleting-timed-keys-in-a-move-deposes-leaders-without-end.md) One commit that deleted many timed keys in a move deposed the target's leaders without end
 
-## Retries (65)
+## Retries (66)
 
 - [2](002-punch-leaves-the-cache.md) On btrfs, one failed write lost a saved commit and applied a refused one
 - [13](013-upgraded-identity-drops-commit.md) In a store from 0.1.0, a different commit under a used identity got a receipt and was dropped
@@ -803,8 +834,9 @@ so a bug that touches two areas stands under only one.
 - [1863](1863-fixed-number-in-flight-is-refused-beside-light-groups.md) A fixed number of commits in flight was refused as overload beside light groups
 - [1864](1864-rust-loader-is-refused-outside-partition-0.md) A Rust loader that awaited `ready()` was refused outside partition 0
 - [1885](1885-conflict-under-a-hold-names-no-key.md) The conflict of a commit that ended too much named no key
+- [1932](1932-held-trim-beside-large-values-is-a-conflict.md) A held group's range delete is a conflict at 64 MiB, where the manual gives 1 GiB, if large values that stay lie between those that it ends
 
-## Clients and the gateway (77)
+## Clients and the gateway (85)
 
 - [41](041-python-close-hides-outcome.md) Python's `close` hid the outcome of a commit in flight
 - [61](061-client-misses-growth.md) Clients of a one-node partition missed its growth
@@ -871,6 +903,14 @@ so a bug that touches two areas stands under only one.
 - [1731](1731-request-with-no-group-has-allowed-ones-denied.md) A request with no group had a client's allowed requests denied
 - [1753](1753-tenants-random-names-shut-out-its-neighbours.md) A tenant's random client names shut its neighbours out of new names
 - [1761](1761-one-duration-crashes-a-gateway.md) One request's duration crashed a gateway
+- [1766](1766-clients-keep-their-link-full-after-a-short-cut.md) After a short cut, clients keep their own link full
+- [1767](1767-client-sheds-for-ever-after-a-slow-spell.md) After one slow spell, a client refuses most commits for good
+- [1768](1768-new-clients-find-no-groups-while-a-zone-is-silent.md) While a zone is silent, new clients of a large pool find no groups
+- [1769](1769-client-spins-for-long-after-a-short-pause.md) After a short pause, a busy client spins and saves nothing for seconds
+- [1770](1770-client-is-stranded-if-its-node-dies-in-its-first-second.md) A client is stranded if its one node dies in its first second
+- [1817](1817-lossy-clients-depose-sound-leaders.md) A few clients with a lossy link depose sound leaders again and again
+- [1818](1818-cut-off-client-dials-the-whole-pool.md) A client that hears nothing dials every node of the pool, again and again
+- [1829](1829-ids-make-a-gateways-callers-take-turns.md) Commits with an `id` make all of a gateway's callers take turns
 - [1832](1832-stopping-gateway-drops-a-taken-request.md) A stopping gateway dropped a request that it had taken
 - [1840](1840-resumed-mirror-ends-in-an-outage.md) A resumed `mirror` ended with an error in an outage
 - [1853](1853-client-adopts-a-stranger-by-its-own-clusters-map.md) A client adopts a stranger by its own cluster's map
@@ -884,7 +924,7 @@ so a bug that touches two areas stands under only one.
 - [1896](1896-unoptimized-mirror-overflows-its-stack.md) An unoptimized Rust program's mirror overflowed its stack
 - [1900](1900-new-gateway-takes-a-saved-commit-for-another.md) Across the upgrade, a gateway takes the repeat of a saved keyed commit for another commit
 
-## Upgrades (9)
+## Upgrades (10)
 
 - [45](045-small-clock-jumps-of-0-1-0.md) Small clock jumps that 0.1.0 recorded hasten expiry after the upgrade
 - [200](200-status-hides-release.md) `cluster status --all` did not show the release
@@ -894,9 +934,10 @@ so a bug that touches two areas stands under only one.
 - [1106](1106-copy-from-before-the-upgrade-saves-lost-commits.md) A copy from before the upgrade saves lost commits
 - [1171](1171-manuals-kill-leaves-a-lone-node-that-will-not-upgrade.md) Manuals kill leaves a lone node that will not upgrade
 - [1316](1316-old-recipes-break-with-no-upgrade-step.md) Three recipes of 0.4.0 broke with no step in the changelog
+- [1808](1808-mended-install-never-creates-its-pool.md) A first install that `helm upgrade` mends never creates its pool
 - [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
 
-## The cluster's control (97)
+## The cluster's control (102)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
 - [28](028-reversed-replace-says-done.md) `cluster replace NEW OLD` exited 0
@@ -990,13 +1031,18 @@ so a bug that touches two areas stands under only one.
 - [1783](1783-home-stops-when-the-catalogue-is-led-beyond-a-failed-link.md) Home stopped if the link failed while the catalogue was led in the standby region
 - [1784](1784-takeover-hangs-when-the-catalogue-is-led-at-home.md) A takeover could not write to a catalogue that was led at home
 - [1797](1797-one-callers-id-stops-a-gateways-healthy-partition.md) One caller's `id` stopped all of a gateway's callers on a healthy partition
+- [1807](1807-grow-forgets-a-catalogue-pod-that-was-replaced.md) `cluster grow` never enrols a catalogue pod, and in the end loses the catalogue
+- [1845](1845-forgotten-flag-adds-a-partition-that-cannot-go.md) `add-partition` without `--groups` gives a pool a useless partition for good
+- [1847](1847-add-partition-beside-a-switch-makes-two-partitions.md) `add-partition` beside a switch makes two partitions, one in the wrong region
+- [1850](1850-node-judges-the-wrong-cores-if-some-are-offline.md) A node judges the wrong cores if some CPUs are offline
 - [1856](1856-disk-from-before-add-catalogue-saves-lost-commits.md) A lone disk from before `add-catalogue` or a growth serves old data while all who know better are down
 - [1884](1884-held-chat-that-trims-itself-stalls-its-partition.md) A held chat that trimmed itself stalled its partition
 - [1893](1893-link-failure-drops-the-standbys-that-are-being-replaced.md) A failure of the link dropped healthy standbys that were being replaced
 - [1895](1895-old-lone-disk-serves-beside-a-catalogue-that-is-up.md) An old lone disk served beside a catalogue that was up, if it was not the first partition's
 - [1899](1899-catalogue-leader-behind-a-closed-port-never-gives-way.md) The catalogue's leader kept its lead behind a closed port
+- [1930](1930-old-lone-disk-of-a-grown-partition-serves-beside-a-catalogue.md) A lone disk from before `add-catalogue` serves old data and saves a commit that is lost, beside a catalogue that is up, if its partition has since grown
 
-## Replication (57)
+## Replication (58)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
 - [48](048-full-disks-lose-the-leader.md) Three copies on full disks lost their leader for good
@@ -1051,12 +1097,13 @@ so a bug that touches two areas stands under only one.
 - [1410](1410-no-leader-after-a-relief-on-slow-disks.md) After a relief, three running nodes with slow syncs elect nobody
 - [1751](1751-scan-at-an-old-leader-shows-half-a-commit.md) A scan at a leader of 0.5.0 shows half a commit
 - [1765](1765-leader-behind-a-closed-port-never-gives-way.md) A leader whose port was closed kept its lead for ever
+- [1782](1782-follower-fetches-for-ever-with-no-history.md) A follower fetches for ever when there is no history
 - [1810](1810-last-old-node-never-catches-up.md) A partition's last node of 0.5.0 never catches up, and gets no spare
 - [1852](1852-test-of-follower-reads-assumes-no-hedge.md) A test of follower reads assumes that none is hedged
 - [1880](1880-leader-with-no-lease-cannot-be-forced.md) A leader that could get no lease could not be forced on
 - [1891](1891-leader-that-only-tenants-have-lost-keeps-its-place.md) A leader that only limited certificates have lost keeps its place
 
-## Memory and overload (15)
+## Memory and overload (21)
 
 - [77](077-memory-passes-its-bound.md) Memory passed `--memory` plus 128 MiB
 - [90](090-overload-in-bursts.md) An overload was not shed if answers came in bursts, and was fatal to a Python read
@@ -1071,6 +1118,12 @@ so a bug that touches two areas stands under only one.
 - [1113](1113-machine-put-back-with-its-memory-keeps-its-line.md) A machine that is put back with its memory passes for its own later state
 - [1199](1199-held-connections-pass-the-memory-bound.md) Thousands of connections that are held back take a node past its memory bound
 - [1600](1600-small-memory-queues-at-one-lock.md) With under 512 MiB of memory, a store's threads queue at the allocator's one lock
+- [1819](1819-uncounted-parts-pass-the-memory-bound.md) Parts that the node does not count pass its memory bound
+- [1821](1821-single-large-values-pass-the-memory-bound.md) Commits of one large value take a leader 60 MiB past its bound
+- [1822](1822-reads-of-several-large-values-pass-the-memory-bound.md) Reads of several large values pass the memory bound
+- [1823](1823-reads-of-many-keys-pass-the-memory-bound.md) Reads of many keys pass the memory bound
+- [1824](1824-conditions-on-large-values-pass-the-memory-bound.md) Conditions on large values pass the memory bound
+- [1827](1827-unread-errors-pass-the-gateways-memory.md) A gateway's errors repeat the request, and are not counted
 - [1892](1892-commits-that-wait-fill-a-gateways-memory.md) Commits that wait for a dead partition fill a gateway's memory
 - [1908](1908-deleting-timed-keys-passes-the-memory-bound.md) A commit that deletes many keys with timers takes a node past its memory bound
 
@@ -1097,7 +1150,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 
-## The store and its disk (129)
+## The store and its disk (131)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1222,9 +1275,11 @@ so a bug that touches two areas stands under only one.
 - [1739](1739-listing-names-a-group-after-its-last-deadline.md) The listing named a group after its last key's deadline
 - [1793](1793-keyed-commits-take-a-full-disks-room-for-deletes.md) Keyed deletes used up a full disk's reserve
 - [1798](1798-chat-examples-crash-on-a-balancers-error.md) The Go example took a balancer's 502 for a saved commit, and both examples crashed
+- [1809](1809-uninstalled-pods-wait-a-day-to-stop.md) Under a real kubelet's hosts file, uninstalled pods do not stop
 - [1816](1816-chat-recipe-cannot-delete-under-a-hold.md) Under a hold the manual's recipe could delete no message
 - [1828](1828-one-callers-large-commit-fails-other-tenants-commits.md) One caller's large commit made other tenants' commits unknown
 - [1831](1831-half-closed-caller-gets-no-answer.md) A caller that half-closed got no answer, though its commit was mostly saved
 - [1833](1833-idempotency-key-makes-a-full-commit-invalid.md) An idempotency key made a commit of 100,000 operations invalid
+- [1846](1846-no-free-inodes-stops-deletes.md) Another program that takes the last inodes stops deletes
 - [1888](1888-a-test-commits-before-its-node-has-stopped.md) A test made its commits before its node had stopped
 - [1894](1894-woken-nodes-that-were-named-off-save-a-commit-that-is-lost.md) Suspended nodes that were named with `--off` save commits that are lost, if all who could renew their lease wake together

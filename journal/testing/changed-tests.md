@@ -291,3 +291,5 @@ The testers of the fixes read these, and had written none of them.
 Nobody else has read these two. TypeScript's test of timers first puts the key that its `delete` with `afterMs` names, since a timer on an absent key now does nothing. The test of bug 1741 blocks its place in one step.
 
 `stuck/full-lone-node-erases-nothing-after-a-restart` dumps a second time after the error of bug 1929, and after no other. Its earlier form is that bug's test.
+
+The tester of the last fixes read those under "Yet to be read", and found them as strict. It found two gaps under "With level 6". The control simulation's upgrade now tries no hold or erasure beside an old node, where it could expect them to work. And `wrong/snapshots-from-before-the-upgrade-go-unnoticed` no longer has a disk of 0.5.0.

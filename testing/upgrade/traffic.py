@@ -18,7 +18,6 @@ from rig import TMP, Json, lines, within
 GROUPS = [f"g{n}" for n in range(8)]
 BULK_PER_S = 400
 LONGEST_COMMIT_S = 0.2
-# The only way that a move may fail with no fault, from a partition's first upgrade until the rise.
 
 
 @dataclass
