@@ -11,4 +11,4 @@ Found by: the tester of timers and holds
 
 **Test.** `the_pools_rule_costs_a_held_groups_neighbours_only_what_they_have_due` in `testing/groups-sim/tests/storms/legal.rs`. In the script, on a debug build, the marks were gone after 7 s, and after 4 s with no hold.
 
-**Cost.** Feeds of that range show a `delete_range` or an `expire` for each lane. The first pass, and the one after a hold is removed, read all of the range's keys that are old enough.
+**Cost.** Feeds of that range show an `expire` for each lane. The first pass, and the one after a hold is removed, read all of the range's keys that are old enough.

@@ -302,7 +302,7 @@ so a bug that touches two areas stands under only one.
 - [1872](1872-small-letters-after-an-outage-pass-the-memory-bound.md) Small letters that have waited out an outage take their sender to 2 GiB
 - [1873](1873-pools-dump-with-sealed-takes-an-old-copy-that-lacks-a-letter.md) A pool's dump with `--sealed` takes an old copy that lacks a letter
 
-## Retention, timers and holds (106)
+## Retention, timers and holds (108)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -410,6 +410,8 @@ so a bug that touches two areas stands under only one.
 - [1904](1904-undelivered-value-goes-with-an-ended-timer.md) An undelivered value went with a timer that its letter had ended
 - [1906](1906-flood-of-timers-is-slower-than-in-the-last-release.md) A flood of timers takes three times as long as in 0.6.0
 - [1928](1928-timers-on-absent-keys-take-the-room-for-deletes.md) Timers on absent keys took a full disk's room for deletes
+- [1936](1936-rule-shows-as-a-range-delete.md) A rule's deletes show in feeds as a range delete
+- [1938](1938-loaded-equal-value-goes-with-another-lifes-timer.md) `load --overwrite` leaves a value with the shorter timer of another life of its key, if that life has an equal value
 
 ## Certificates and audit (32)
 
@@ -767,7 +769,7 @@ so a bug that touches two areas stands under only one.
 - [1795](1795-many-holds-and-a-move-stall-other-groups.md) With many holds, a move stalled a partition's other groups
 - [1907](1907-deleting-timed-keys-in-a-move-deposes-leaders-without-end.md) One commit that deleted many timed keys in a move deposed the target's leaders without end
 
-## Retries (66)
+## Retries (67)
 
 - [2](002-punch-leaves-the-cache.md) On btrfs, one failed write lost a saved commit and applied a refused one
 - [13](013-upgraded-identity-drops-commit.md) In a store from 0.1.0, a different commit under a used identity got a receipt and was dropped
@@ -835,6 +837,7 @@ so a bug that touches two areas stands under only one.
 - [1864](1864-rust-loader-is-refused-outside-partition-0.md) A Rust loader that awaited `ready()` was refused outside partition 0
 - [1885](1885-conflict-under-a-hold-names-no-key.md) The conflict of a commit that ended too much named no key
 - [1932](1932-held-trim-beside-large-values-is-a-conflict.md) A held group's range delete is a conflict at 64 MiB, where the manual gives 1 GiB, if large values that stay lie between those that it ends
+- [1937](1937-rescue-of-a-lost-node-is-refused.md) The rescue of a lost node's group is refused
 
 ## Clients and the gateway (85)
 

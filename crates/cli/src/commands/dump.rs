@@ -204,7 +204,9 @@ fn print(args: Args, out: Output) -> Result<()> {
             if args.groups && !args.sealed.sealed && !args.allow_stale {
                 std::thread::sleep(OBSERVER_LAG);
             }
-            let within = args.within.map(|it| it.0).or(args.allow_stale.then_some(Duration::ZERO));
+            // Whoever rescues a group from a lost node wants what that directory has.
+            let stands_alone = args.allow_stale || (args.durable.is_given() && !args.groups);
+            let within = args.within.map(|it| it.0).or(stands_alone.then_some(Duration::ZERO));
             let all_saved = || match args.durable.is_given() {
                 true => observe(dir, &args),
                 false => Ok(Observer::open(dir)?.all_saved()?),

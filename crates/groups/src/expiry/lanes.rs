@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use shardroot_store::{Bytes, Commit, Retention, Scan, Seq, ShardId, Store, Sweep};
+use shardroot_store::{Bytes, Commit, Op, Retention, Scan, Seq, ShardId, Store, Sweep};
 
 use super::{EACH_LANE, group_of, past};
 use crate::keys::{self, Copy};
@@ -82,7 +82,8 @@ impl Lanes {
                 Some((key, true)) => {
                     let (group, lane) = (group_of(&key), key.slice(..keys::prefix_len(&key)));
                     let pattern = [&lane[..], &self.rule.pattern].concat().into();
-                    let op = Sweep::operation(shard, pattern, self.versions.end);
+                    // Feeds show a rule's deletes as this, and never as a range.
+                    let op = Op::Expire { shard, pattern, before_seq: self.versions.end };
                     match commits.last_mut().filter(|it| last == group && it.ops.len() < LANES) {
                         Some(commit) => commit.ops.push(op),
                         None => commits.push(Commit::new().op(op)),

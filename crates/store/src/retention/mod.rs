@@ -10,5 +10,5 @@ mod pass;
 mod search;
 
 pub(crate) use expirer::Expirer;
-pub(crate) use pass::{Passes, Saved, gap, operation};
+pub(crate) use pass::{Passes, Saved, gap};
 pub(crate) use shardroot_tree::retention::*;

@@ -38,7 +38,7 @@ pub(crate) fn gap(rule: &Retention) -> Duration {
 
 /// Deletes the keys of `pattern` that are older than `before_seq`. A plain prefix is a range, whose tables
 /// can go unread.
-pub(crate) fn operation(shard: ShardId, pattern: Bytes, before_seq: Seq) -> Op {
+fn operation(shard: ShardId, pattern: Bytes, before_seq: Seq) -> Op {
     if pattern::prefix(&pattern) != pattern {
         return Op::Expire { shard, pattern, before_seq };
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::retention::{Passes, Retention, Saved, gap, operation, pattern};
+use crate::retention::{Passes, Retention, Saved, gap, pattern};
 use crate::shared::Part;
 use crate::tree::{Found, Oldest};
 use crate::{Bytes, Error, Op, Result, Seq, ShardId, Store};
@@ -69,11 +69,6 @@ impl Sweep {
     /// The least time from the start of one of a `rule`'s passes to the next.
     pub fn gap(rule: &Retention) -> Duration {
         gap(rule)
-    }
-
-    /// What it would give for a `shard` that has a key of `pattern` from before that `seq`.
-    pub fn operation(shard: ShardId, pattern: Bytes, before_seq: Seq) -> Op {
-        operation(shard, pattern, before_seq)
     }
 
     /// Its rule.
