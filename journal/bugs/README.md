@@ -448,7 +448,7 @@ so a bug that touches two areas stands under only one.
 - [1835](1835-audit-log-quotes-a-whole-pattern.md) The audit log quoted a rule's whole pattern
 - [1876](1876-refused-commit-applies-once-its-sender-has-a-limited-certificate.md) A refused commit applied once its sender had a limited certificate
 
-## Forced recoveries and old disks (101)
+## Forced recoveries and old disks (102)
 
 - [10](010-two-recreates-at-once.md) Two `--recreate`s at once both succeeded
 - [29](029-second-recreate-starts-empty.md) A second `--recreate` started a partition empty
@@ -551,6 +551,7 @@ so a bug that touches two areas stands under only one.
 - [1792](1792-replaced-survivor-stops-a-healthy-partition.md) A replaced survivor that boots stops a healthy partition
 - [1813](1813-helm-rollback-removes-a-partitions-pods.md) `helm rollback` after a growth deleted all three pods of the new partition
 - [1814](1814-replace-drops-a-standby-before-the-new-one-has-a-copy.md) `cluster replace` dropped a healthy standby before the new one had anything
+- [1939](1939-script-calls-a-node-before-it-listens.md) A script calls a node before it listens
 
 ## Dumps and loads (48)
 

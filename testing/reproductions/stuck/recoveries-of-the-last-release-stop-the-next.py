@@ -10,7 +10,7 @@ import shutil
 import time
 
 import rig
-from rig import TMP, Cluster, call, need, run, spawn, verdict, within
+from rig import TMP, Cluster, await_listening, call, need, run, spawn, verdict, within
 
 from harness.clock import Clock
 
@@ -53,6 +53,7 @@ cluster.start(0)
 force(0)
 cluster.kill(0)
 cluster.start(1, 2)
+await_listening(addrs[1], addrs[2])
 run("cluster", "replace", addrs[0], addrs[3], "--addr", addrs[1])
 cluster.start(0)
 need(within(60, lambda: cluster.children[0].poll() == 78), "the first recovery was not abandoned")
