@@ -1,25 +1,36 @@
 """The production setting, from which every headline figure comes. It needs root.
 
-    python3 testing/production 2:customer:25000 4:fanout:25000:1GiB --server OLD --server NEW
+    python3 testing/production 4:customer:25000 2:customer:40000:few --server OLD --server NEW
 
 Three copies each have their own cores and their own ext4 with a journal, 4 GiB of memory, and 1 ms
-added to every fsync. Other cores load them over loopback, in an open loop, and check every answer.
-A setting is CORES:WORKLOAD:RATE, with cores for each copy. Loads with reads go through a pool
-with 1,000 groups unless `:plain` follows, and a last part such as `:1GiB` sets the memory.
-`:standbys` at the end adds three more copies 80 ms away, and prints their lag.
+added to every fsync. On the other cores, 1,000 clients in ten processes or more load them over
+loopback, in an open loop, and check every answer. Each has its own connections, and its requests
+fall due by themselves. They connect before the load begins, so its first seconds have a new store
+and new processes, but no dialling.
+
+A setting is CORES:WORKLOAD:RATE, with cores for each copy. These may follow, in this order:
+`:plain`, since loads with reads otherwise go through a pool with 1,000 groups; the memory, as in
+`:1GiB`; `:300clients`, or `:few` for a handful in one process, which gather their requests;
+and `:standbys`, which adds three more copies 80 ms away, and prints their lag.
 
 Each run prints a line, and a summary comes last. Waits are in ms, and count from when a request
-was due. `reads` is their p99. `start` is the first five seconds, and `steady` the rest, whose
-`usual` is the median second's p99 and whose `slow` counts the seconds that missed. Then come each
-copy's CPU for a commit and the share of its cores that was busy, leader first, the leader's disk
-bytes for a commit, and the most memory of any. A run marked † measured the machine: the generator
-was `late`, the host had `stolen` cores, or the generator had none of its own.
+was due. `reads` is their median and p99. `start` is the answers of the first five seconds, and
+`steady` the rest, whose `usual` is the median second's p99 and whose `slow` counts the seconds that
+missed. Then come, leader first, each copy's CPU for a commit, its `callers`' threads' CPU for each
+commit or read that it answered, and the share of its cores that was busy; the leader's disk bytes
+for a commit; and the most memory of any. `client` is the generators' µs for each commit or read,
+and `making` the part of that in the threads that make, submit and check them. After a fault come
+the longest wait, and the time until the rate held `again`.
+
+A run marked † measured the machine: the generators were `late`, their cores were full or shared
+with the copies, or the host had `stolen` some.
 """
 
 import argparse
 import dataclasses
 import os
 import random
+import resource
 import signal
 import sys
 from pathlib import Path
@@ -27,7 +38,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))  # For `harness`.
 
 import trial
-from result import Result, summary
+from result import START_SECONDS, Result, summary
 from setting import HEADLINES, Setting
 
 from harness.disks import keep_mounts_apart
@@ -57,6 +68,8 @@ def parse() -> argparse.Namespace:
     add("--fs", default="ext4", choices=["ext4", "xfs"])
     add("--images", default="/dev/shm", help="holds the disks: 4 GB each at 25,000/s [/dev/shm]")
     add("--cpus", type=cpu_list, help="the copies take the first of these, and the load the rest")
+    add("--share-cores", action="store_true", help="with too few cores: only CPU figures count")
+    add("--processes", type=int, help="that hold the clients [one a core, and at least 10]")
     add("--serve", action="append", default=[], help="a flag for the nodes: --serve=--history=1h")
     add("--load", action="append", default=[], help="a flag for `bench`: --load=--reads=0")
     add(
@@ -68,7 +81,8 @@ def parse() -> argparse.Namespace:
     add(
         "--threads",
         action="store_true",
-        help="also print, for a commit, each kind of thread's µs running+waiting(turns) for a core",
+        help="also print each kind of thread's µs running+waiting(turns) for a core: a copy's for "
+        "a commit, and the clients' for a request",
     )
     add("--log-lines", type=int, default=0, help="also print so many of the nodes' warnings")
     args = parser.parse_intermixed_args()
@@ -77,13 +91,12 @@ def parse() -> argparse.Namespace:
     args.cpus = args.cpus or sorted(os.sched_getaffinity(0))
     if missing := [it for it in [*args.server, args.generator] if not os.access(it, os.X_OK)]:
         parser.error(f"no program at {missing[0]}: run `cargo build --release -p shardroot`")
-    if args.seconds <= trial.START_SECONDS:
-        parser.error(f"a run must last over {trial.START_SECONDS} seconds")
+    if args.seconds <= START_SECONDS:
+        parser.error(f"a run must last over {START_SECONDS} seconds")
     if args.copies == 1 and (args.fault or any(it.has_groups for it in args.settings)):
         parser.error("a lone node takes only `:plain` settings, and no fault")
-    if len(args.cpus) < (
-        needed := args.copies * max(it.cores << it.has_standbys for it in args.settings)
-    ):
+    needed = args.copies * max(it.cores << it.has_standbys for it in args.settings)
+    if len(args.cpus) < needed and not args.share_cores:
         parser.error(f"the copies need {needed} cores, and there are {len(args.cpus)}")
     if os.geteuid() != 0:
         parser.error("it mounts file systems, so run it as root")
@@ -117,6 +130,7 @@ def search(server: Path, setting: Setting, seed: int) -> None:
 args = parse()
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))
 keep_mounts_apart()
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 results: dict[tuple[Setting, Path], list[Result]] = {}
 for _ in range(args.rounds):
     for setting in args.settings:

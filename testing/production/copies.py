@@ -47,6 +47,7 @@ class Used:
     cpu_seconds: float
     busy_seconds: float
     disk_bytes: int
+    reads: int
 
 
 class Copy:
@@ -79,7 +80,8 @@ class Copy:
         pids = [self.process.pid, *usage.children(self.process.pid)]
         cpu = sum(map(usage.cpu_seconds, pids)) if self.process.poll() is None else float("nan")
         sectors = int(Path(f"/sys/block/{self.device}/stat").read_text().split()[6])
-        return Used(self.process.pid, cpu, core_seconds(self.cores)[0], 512 * sectors)
+        reads = sum(map(int, re.findall(r"^shardroot_reads_total\S* (\d+)", self.scrape(), re.M)))
+        return Used(self.process.pid, cpu, core_seconds(self.cores)[0], 512 * sectors, reads)
 
     def peak_bytes(self) -> int:
         return usage.memory_bytes(self.process.pid) if self.process.poll() is None else 0

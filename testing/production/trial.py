@@ -1,6 +1,5 @@
 """One run: a new partition, a load, and perhaps a fault."""
 
-import json
 import math
 import os
 import re
@@ -8,23 +7,24 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 from argparse import Namespace
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
 from copies import Copy, core_seconds, create
-from result import Cost, Json, Result
+from generators import Generators
+from result import Cost, LoadCost, Result
 from setting import Setting
 from standbys import Standbys
-from threads import Threads
+from threads import Threads, describe, micros
+from waits import Slice, answered, merged, wait
 
 from harness.launch import Launcher, poll
 from harness.regions import World
 
-# A new store's first seconds count, and are also reported apart.
-START_SECONDS = 5
+# Counters are read so long before the load begins, and before it ends.
+LOOK_SECONDS = 0.1
 
 Step = Callable[[list[Copy]], object]
 # What happens a third of the way through, and at two thirds. The leader is the first copy.
@@ -43,7 +43,8 @@ FAULTS: dict[str, list[Step]] = {
 
 def run(args: Namespace, server: Path, setting: Setting, seed: int) -> Result:
     taken = args.copies * setting.cores * (1 + setting.has_standbys)
-    own = [args.cpus[at : at + setting.cores] for at in range(0, taken, setting.cores)]
+    cpus = args.cpus * taken  # Only with --share-cores do they come round again.
+    own = [cpus[at : at + setting.cores] for at in range(0, taken, setting.cores)]
     os.sched_setaffinity(0, args.cpus[taken:] or args.cpus)
     with Launcher() as launcher:
         home = Path(launcher.enter_context(tempfile.TemporaryDirectory(dir=args.images)))
@@ -65,52 +66,64 @@ def run(args: Namespace, server: Path, setting: Setting, seed: int) -> Result:
 def measure(
     args: Namespace, copies: list[Copy], setting: Setting, seed: int, faults: list[Step]
 ) -> Result:
-    launcher, addrs = copies[0].launcher, ",".join(copy.addr for copy in copies)
-    bench = [args.generator, "bench", "--json", "--addr", addrs, *setting.load(), *args.load]
-    # One generator hands over to another, so that each part has a histogram of its own.
-    begin, parts = int(time.time() + 2.5), []
-    for after, length in [(0, START_SECONDS), (START_SECONDS, args.seconds - START_SECONDS)]:
-        timing = ["--seed", seed + after, "--start-at", begin + after, "--duration", length]
-        parts.append((launcher.start([*bench, *timing], stdout=subprocess.PIPE), length))
-    time.sleep(max(0, begin - time.time()))
+    load = Generators(args, copies, setting, seed)
+    load.wait_until(-LOOK_SECONDS)
     if args.beside:
-        start_beside(launcher, args.beside, copies)
-
+        start_beside(copies[0].launcher, args.beside, copies)
+    nodes, clients = [Threads(it.process.pid) for it in copies], list(map(Threads, load.pids))
     before, stolen = [copy.used() for copy in copies], core_seconds(args.cpus)[1]
+    load_busy = core_seconds(load.cores)[0]
     steps = {args.seconds * n // 3: it for n, it in enumerate(faults, 1)}
-    watched = [Threads(copy.process.pid) for copy in copies if args.threads]
-    seconds: list[Json] = []
-    reports: list[Json] = []
-    for generator, length in parts:
-        for line in map(json.loads, generator.stdout or ()):
-            if "second" not in line:
-                reports.append(line)
-            elif line["second"] < length:
-                seconds.append(line)
-                if not args.fault and any(copy.process.poll() is not None for copy in copies):
-                    log = (copies[0].home.parent / "log").read_text()
-                    raise RuntimeError(f"a copy has ended: {log[-1000:]}")
-                for threads in watched:
-                    threads.look()
-                if args.each_second:
-                    waits = (f"{it}={line[f'{it}_ms']:.1f}" for it in ("p50", "p99", "read_p99"))
-                    print(len(seconds), *waits, flush=True)
-                if step := steps.get(len(seconds)):
-                    step(copies)
-    if len(reports) < len(parts):
-        raise RuntimeError("the generator failed")
-    commits, costs = max(1, sum(report["commits"] for report in reports)), []
-    for name, threads in zip(["leader", "follower", "follower"], watched, strict=False):
-        print(f"  {name}:", threads.describe(commits))
-    for copy, then in zip(copies, before, strict=True):
-        now = copy.used()
+    for second in range(1, args.seconds):
+        load.wait_until(second)
+        if step := steps.get(second):
+            step(copies)
+        if not args.fault and any(copy.process.poll() is not None for copy in copies):
+            log = (copies[0].home.parent / "log").read_text()
+            raise RuntimeError(f"a copy has ended: {log[-1000:]}")
+        for threads in nodes if args.threads else []:
+            threads.look()
+    # Costs are those of the timed seconds, in which the generators' threads are all still there.
+    load.wait_until(args.seconds - LOOK_SECONDS)
+    for threads in clients + nodes:
+        threads.look()
+    load_busy = (core_seconds(load.cores)[0] - load_busy) / len(load.cores) / args.seconds
+    after = [copy.used() for copy in copies]
+    stolen = (core_seconds(args.cpus)[1] - stolen) / len(args.cpus) / args.seconds
+
+    slices, reports = load.results()
+    timed = merged(slices, 0, args.seconds - LOOK_SECONDS)
+    # The last look falls within a slice, so its requests count by the time.
+    scale = (args.seconds - LOOK_SECONDS) / timed.until
+    commits, reads = (max(1, round(scale * answered(it))) for it in (timed.commits, timed.reads))
+    costs = []
+    for copy, threads, then, now in zip(copies, nodes, before, after, strict=True):
         busy = (now.busy_seconds - then.busy_seconds) / setting.cores / args.seconds
         cpu, written = now.cpu_seconds - then.cpu_seconds, now.disk_bytes - then.disk_bytes
         cpu = cpu if now.process == then.process else math.nan
-        costs.append(Cost(1e6 * cpu / commits, busy, written / commits, copy.peak_bytes()))
-    stolen = (core_seconds(args.cpus)[1] - stolen) / len(args.cpus) / args.seconds
-    shares_cores = len(args.cpus) == args.copies * setting.cores
-    return Result(reports[0], reports[1], seconds[START_SECONDS:], costs, stolen, shares_cores)
+        requests = now.reads - then.reads + commits * (copy is copies[0])
+        callers = micros([threads], "callers") / requests if requests > 0 else math.nan
+        costs.append(Cost(1e6 * cpu / commits, callers, busy, written / commits, copy.peak_bytes()))
+    if args.threads:
+        for name, threads in zip(["leader", "follower", "follower"], nodes, strict=False):
+            print(f"  {name}:", describe([threads], commits))
+        print("  clients:", describe(clients, commits + reads))
+    for fault in ("first_error", "first_wrong"):
+        if first := next((it[fault] for it in reports if fault in it), None):
+            print(f"  {fault}: {first}")
+    if args.each_second:
+        print_each_second(slices)
+    requests, fault_at = commits + reads, min(steps, default=None)
+    spent = LoadCost(micros(clients) / requests, micros(clients, "load") / requests, load_busy)
+    shares_cores = not set(load.cores).isdisjoint(copies[0].cores)
+    return Result(args.seconds, slices, reports, costs, spent, stolen, shares_cores, fault_at)
+
+
+def print_each_second(slices: list[Slice]) -> None:
+    for second in range(math.ceil(slices[-1].until)):
+        it = merged(slices, second, second + 1)
+        p50, p99, reads = wait(it.commits, 0.5), wait(it.commits, 0.99), wait(it.reads, 0.99)
+        print(second + 1, f"p50={p50:.1f} p99={p99:.1f} read_p99={reads:.1f}")
 
 
 def start_beside(launcher: Launcher, command: str, copies: list[Copy]) -> None:

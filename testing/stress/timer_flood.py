@@ -1,6 +1,6 @@
 """Has a million timers fall due together, and says how long their groups' reads then wait.
 
-    testing/production 2:customer:25000 --seconds 60 --each-second \\
+    testing/production 2:customer:25000:few --seconds 60 --each-second \\
         --beside 'python3 testing/stress/timer_flood.py target/release/shardroot 30'
 
 They are due so many seconds after it starts. The benchmark's groups show what that costs others.

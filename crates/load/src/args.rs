@@ -1,6 +1,7 @@
 //! A whole benchmark as flags, so that Shardroot and its peers are asked in the same words.
 
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::str::FromStr;
 use std::time::Duration;
 
 use crate::{Control, Generator, Length, Mix, Pace, Phase, Plan, Report, Target, Workload};
@@ -57,9 +58,41 @@ pub struct LoadArgs {
     /// Clients that share the requests, each with its own connections [default: one a thread]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub connections: Option<u16>,
+    /// Be the Ith of N generators with one --seed, which share the rate, conversations and clients
+    #[arg(long, value_name = "I/N", requires = "seed", conflicts_with = "peak")]
+    pub part: Option<Part>,
     /// Decides times, shards, sizes and values; keys are new in every run [default: random]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
+}
+
+/// One generator's place among those that make a load together.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    /// From 0.
+    index: usize,
+    of: usize,
+}
+
+impl Part {
+    const WHOLE: Self = Self { index: 0, of: 1 };
+
+    /// Its share of `total`, and at least 1.
+    fn share(self, total: usize) -> usize {
+        (total / self.of + usize::from(self.index < total % self.of)).max(1)
+    }
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text.split_once('/').map(|(place, of)| (place.parse(), of.parse()));
+        match numbers {
+            Some((Ok(place @ 1..), Ok(of))) if place <= of => Ok(Self { index: place - 1, of }),
+            _ => Err("give a part like 1/10, up to 10/10"),
+        }
+    }
 }
 
 impl LoadArgs {
@@ -68,16 +101,24 @@ impl LoadArgs {
         self.peak && self.in_flight.is_none() && self.workload == Workload::Reads
     }
 
+    /// Whether the timed part has any reads.
+    pub fn has_reads(&self) -> bool {
+        self.mix().reads_per_commit > 0.0
+    }
+
     /// Preloads, measures, and reads back. `target` has `shards` shards.
     pub fn run(&self, target: &dyn Target, shards: u32, control: Control) -> Report {
         let (mix, lanes) = (self.mix(), self.lanes());
-        let usual = Plan::new(self.workload, shards, self.seed);
+        let part = self.part.unwrap_or(Part::WHOLE);
+        let usual = Plan::new(self.workload, shards, self.seed ^ (part.index as u64) << 32);
+        let conversations = self.conversations.map_or(usual.conversations, |count| count as usize);
         let mut generator = Generator::new(&Plan {
             shards: self.use_shards.map_or(shards, |wanted| shards.min(wanted.get())),
             lanes,
-            connections: self.connections.map_or(lanes, usize::from),
-            conversations: self.conversations.map_or(usual.conversations, |count| count as usize),
+            connections: self.clients().unwrap_or(lanes),
+            conversations: part.share(conversations),
             namespace: rand::random(),
+            room: self.part.map(|_| self.seed),
             expire_after: self.expire_after,
             ..usual
         });
@@ -87,19 +128,33 @@ impl LoadArgs {
             length: Length::Requests(self.preload.unwrap_or(usual_preload)),
             mix: Mix::COMMITS,
         };
-        let untimed = Control { stop: control.stop.clone(), ..Control::default() };
-        let preloaded = generator.run(target, preload, untimed);
+        let untimed = || Control { skips_servers: true, ..Control::default() };
+        let stoppable = Control { stop: control.stop.clone(), ..untimed() };
+        // All three phases have the same clients, which connect before the target has any load.
+        let sessions = &mut generator.connect(target);
+        let preloaded = generator.run_on(target, sessions, preload, stoppable);
 
         let pace = match self.in_flight {
-            _ if !self.peak => Pace::Rate(self.rate),
+            _ if !self.peak => Pace::Rate(self.own_rate()),
             Some(in_flight) => Pace::InFlight(in_flight.get()),
             None => Pace::InFlight(if self.reads_inline() { lanes } else { IN_FLIGHT }),
         };
         let timed = Phase { pace, length: Length::Time(self.duration), mix };
-        let mut report = generator.run(target, timed, control);
+        // What the servers use is for all parts together.
+        let control = Control { skips_servers: control.skips_servers || part.of > 1, ..control };
+        let mut report = generator.run_on(target, sessions, timed, control);
         report.include_faults(preloaded);
-        report.include_faults(generator.read_back(target, READ_BACK, mix));
+        let read_back = generator.reading_back(READ_BACK, mix);
+        report.include_faults(generator.run_on(target, sessions, read_back, untimed()));
         report
+    }
+
+    fn own_rate(&self) -> f64 {
+        self.rate / self.part.unwrap_or(Part::WHOLE).of as f64
+    }
+
+    fn clients(&self) -> Option<usize> {
+        self.connections.map(|all| self.part.unwrap_or(Part::WHOLE).share(all.into()))
     }
 
     fn mix(&self) -> Mix {
@@ -114,13 +169,13 @@ impl LoadArgs {
 
     fn lanes(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let highest = self.rate * self.workload.traits().rhythm.peak();
+        let highest = self.own_rate() * self.workload.traits().rhythm.peak();
         let needed = match self.peak {
             true => cores / 4,
             false => (self.mix().requests_per_s(highest) / LANE_RATE).ceil() as usize,
         };
         let lanes = self.threads.map_or(needed.clamp(1, cores.div_ceil(2)), usize::from);
-        lanes.min(self.connections.map_or(lanes, usize::from))
+        lanes.min(self.clients().unwrap_or(lanes))
     }
 
     /// Parses a number above zero.

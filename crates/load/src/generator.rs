@@ -9,7 +9,8 @@ use shardroot_store::CommitError;
 use crate::arrivals::{Arrivals, Rhythm};
 use crate::chat::{Chat, Script, Ticket};
 use crate::lane::{Next, Traffic};
-use crate::run::run;
+use crate::run::run_on;
+use crate::sessions::Sessions;
 use crate::workload::Traits;
 use crate::{Control, Mix, Report, Response, Target, Workload};
 
@@ -25,7 +26,7 @@ pub struct Plan {
     pub shards: u32,
     /// Threads.
     pub lanes: usize,
-    /// Sessions over all lanes. Each lane has at least one, and uses its own in turn.
+    /// Sessions over all lanes. Each lane has at least one, and draws one of its own for each request.
     pub connections: usize,
     /// Conversations over all lanes. Each has at most one commit in flight.
     pub conversations: usize,
@@ -33,6 +34,8 @@ pub struct Plan {
     pub seed: u64,
     /// Decides the keys. Generators that share a store, at any time, need different ones.
     pub namespace: u64,
+    /// Names the room that members post to, which generators may share. By default the namespace does.
+    pub room: Option<u64>,
     /// With one, every second message that is put has a timer of that length.
     pub expire_after: Option<Duration>,
 }
@@ -99,6 +102,7 @@ impl Plan {
             conversations,
             seed,
             namespace,
+            room: None,
             expire_after,
         }
     }
@@ -110,7 +114,8 @@ impl Generator {
         let mut rng = SmallRng::seed_from_u64(plan.seed);
         let mut names = SmallRng::seed_from_u64(!plan.namespace);
         let traits = Traits { expire_after: plan.expire_after, ..plan.workload.traits() };
-        let script = Arc::new(Script::new(traits, plan.shards, names.random()));
+        let room = plan.room.unwrap_or(names.random());
+        let script = Arc::new(Script::new(traits, plan.shards, room));
         let each = plan.conversations.div_ceil(plan.lanes);
         let chat = |_| Chat::new(script.clone(), rng.random(), names.random(), each);
         let chats = (0..plan.lanes).map(chat).collect();
@@ -119,6 +124,20 @@ impl Generator {
 
     /// Runs one phase. `target` must hold what the earlier ones wrote.
     pub fn run(&mut self, target: &dyn Target, phase: Phase, control: Control) -> Report {
+        self.run_on(target, &mut self.connect(target), phase, control)
+    }
+
+    pub(crate) fn connect(&self, target: &dyn Target) -> Vec<Sessions> {
+        Sessions::open(target, self.chats.len(), self.connections)
+    }
+
+    pub(crate) fn run_on(
+        &mut self,
+        target: &dyn Target,
+        sessions: &mut [Sessions],
+        phase: Phase,
+        control: Control,
+    ) -> Report {
         let lanes = self.chats.len() as u64;
         let Phase { pace, length, mix } = phase;
         let paced = self.chats.iter_mut().zip(0..).map(|(chat, lane)| {
@@ -137,15 +156,18 @@ impl Generator {
             };
             Paced { chat, mix, arrivals, window, end, left, unanswered: 0 }
         });
-        run(target, paced.collect(), self.connections, control)
+        run_on(target, paced.collect(), sessions, control)
     }
 
     /// Checks `reads` reads of the kinds in `mix`, spread evenly over everything written so far.
     pub fn read_back(&mut self, target: &dyn Target, reads: u64, mix: Mix) -> Report {
+        self.run(target, self.reading_back(reads, mix), Control::default())
+    }
+
+    pub(crate) fn reading_back(&self, reads: u64, mix: Mix) -> Phase {
         let mix = Mix { reads_per_commit: f64::INFINITY, recent: 0.0, ..mix };
         let pace = Pace::InFlight(16 * self.chats.len());
-        let phase = Phase { pace, length: Length::Requests(reads), mix };
-        self.run(target, phase, Control::default())
+        Phase { pace, length: Length::Requests(reads), mix }
     }
 }
 

@@ -52,6 +52,22 @@ pub struct Second {
     pub late_p99_ms: f64,
     pub errors: u64,
     pub wrong: u64,
+    /// See [`Control::slices`](crate::Control::slices).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slices: Vec<Slice>,
+}
+
+/// The responses of a part of a second, in a form that merges with other generators'.
+#[derive(Clone, Debug, Serialize)]
+pub struct Slice {
+    /// When it ended, in milliseconds since the warm-up did.
+    pub until_ms: u64,
+    /// The commits' waits.
+    pub commit_waits: Waits,
+    /// The reads' waits.
+    pub read_waits: Waits,
+    /// How late the requests that left in it were.
+    pub lateness: Waits,
 }
 
 /// The figures of a whole run.
@@ -116,6 +132,11 @@ impl Waits {
     /// The wait in milliseconds that this share of requests did not exceed; 0 if there were none.
     pub fn quantile_ms(&self, share: f64) -> f64 {
         self.0.value_at_quantile(share) as f64 / 1e3
+    }
+
+    /// How many requests it has.
+    pub fn count(&self) -> u64 {
+        self.0.len()
     }
 
     /// Adds another histogram's requests to this one.
@@ -183,7 +204,16 @@ impl Tally {
         self.first_wrong = self.first_wrong.take().or(other.first_wrong);
     }
 
-    pub fn second(&self, second: u64) -> Second {
+    pub fn slice(&self, until: Duration) -> Slice {
+        Slice {
+            until_ms: until.as_millis() as u64,
+            commit_waits: self.commit_waits.clone(),
+            read_waits: self.read_waits.clone(),
+            lateness: self.lateness.clone(),
+        }
+    }
+
+    pub fn second(&self, second: u64, slices: Vec<Slice>) -> Second {
         Second {
             second,
             commits: self.commits,
@@ -195,6 +225,7 @@ impl Tally {
             late_p99_ms: self.lateness.quantile_ms(0.99),
             errors: self.errors,
             wrong: self.wrong,
+            slices,
         }
     }
 

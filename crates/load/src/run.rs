@@ -1,5 +1,6 @@
 //! Runs lanes side by side, and collects what they count.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -10,7 +11,8 @@ use parking_lot::Mutex;
 
 use crate::lane::{Course, Lane, Traffic};
 use crate::report::{Tally, Used};
-use crate::{Report, Second, Target, Usage};
+use crate::sessions::Sessions;
+use crate::{Report, Second, Slice, Target, Usage};
 
 /// How a run starts, stops and shows its progress.
 #[derive(Default)]
@@ -23,6 +25,10 @@ pub struct Control<'a> {
     pub stop: Arc<AtomicBool>,
     /// Gets the figures of each second after the warm-up.
     pub each_second: Option<&'a mut dyn FnMut(&Second)>,
+    /// Has each second's figures come with the histograms of so many equal parts of it.
+    pub slices: Option<NonZeroU32>,
+    /// Leaves out what the servers used, since a server that is overloaded takes seconds to say.
+    pub skips_servers: bool,
 }
 
 /// Sends each of `traffics` from a thread of its own, over so many `connections` in all.
@@ -30,14 +36,23 @@ pub fn run(
     target: &dyn Target,
     traffics: Vec<impl Traffic>,
     connections: usize,
+    control: Control,
+) -> Report {
+    let mut sessions = Sessions::open(target, traffics.len(), connections);
+    run_on(target, traffics, &mut sessions, control)
+}
+
+/// The same over `sessions` that are open, with those of one lane for each of `traffics`.
+pub(crate) fn run_on(
+    target: &dyn Target,
+    traffics: Vec<impl Traffic>,
+    sessions: &mut [Sessions],
     mut control: Control,
 ) -> Report {
-    let mut sessions: Vec<_> = traffics.iter().map(|_| Vec::new()).collect();
-    for lane in (0..traffics.len()).cycle().take(connections.max(traffics.len())) {
-        sessions[lane].push(target.session());
-    }
+    assert_eq!(traffics.len(), sessions.len());
     let tallies: Vec<Mutex<Tally>> = traffics.iter().map(|_| Mutex::default()).collect();
-    let usage = || [Usage::of(std::process::id()), target.server_usage()];
+    let asks = !control.skips_servers;
+    let usage = || [Usage::of(std::process::id()), asks.then(|| target.server_usage()).flatten()];
     let mut before = usage();
 
     let now = SystemTime::now();
@@ -66,12 +81,25 @@ pub fn run(
         if !(delay + warmup).is_zero() && !ended_by(timed_from) {
             before = usage();
         }
+        let parts = control.slices.map_or(1, NonZeroU32::get);
         for second in 0.. {
-            let last = ended_by(timed_from + Duration::from_secs(second + 1));
-            let mut tally = Tally::default();
-            tallies.iter().for_each(|lane| tally.add(std::mem::take(&mut lane.lock())));
+            let (mut tally, mut slices, mut last) = (Tally::default(), Vec::<Slice>::new(), false);
+            for part in 1..=parts {
+                let until = Duration::from_secs(second) + Duration::from_secs(part.into()) / parts;
+                last = ended_by(timed_from + until);
+                let mut slice = Tally::default();
+                for lane in &tallies {
+                    let taken = std::mem::take(&mut *lane.lock());
+                    slice.add(taken);
+                }
+                slices.extend(control.slices.map(|_| slice.slice(until)));
+                tally.add(slice);
+                if last {
+                    break;
+                }
+            }
             if let Some(each_second) = &mut control.each_second {
-                each_second(&tally.second(second));
+                each_second(&tally.second(second, slices));
             }
             total.add(tally);
             if last {

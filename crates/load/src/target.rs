@@ -47,6 +47,9 @@ pub trait Session: Send {
 
     /// Says that nothing more is due yet, so whatever is being batched should go.
     fn flush(&mut self) {}
+
+    /// Keeps its connections in use while it waits for a run to start. It must not block.
+    fn keep_warm(&mut self) {}
 }
 
 /// Something to ask of a store.

@@ -2,6 +2,7 @@
 //!
 //! Each conversation belongs to one group, and each shard that it would use becomes a lane.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
@@ -13,7 +14,7 @@ use shardroot_store::{Bytes, Commit, Group, Outcome, Read, ShardId};
 use shardroot_wire::pb::RangeState;
 use tokio::sync::oneshot;
 
-use crate::remote::{Remote, Roots};
+use crate::remote::{Remote, Roots, briefly, greeting, within_a_while};
 use crate::runtime;
 
 /// The shards that the load is made for.
@@ -22,6 +23,8 @@ pub const LANES: u32 = 4096;
 const DRAWN_DIGITS: usize = 8;
 /// The names that are tried, in search of groups that one partition holds.
 const NAMES: u32 = 1 << 24;
+/// The busiest groups, whose partitions each client calls before the load begins.
+const GREETED: usize = 256;
 
 /// A client, and the names of the groups and lanes.
 #[derive(Clone)]
@@ -30,12 +33,16 @@ pub struct Tenants {
     /// The partition that held all the groups at the start, if one was chosen.
     home: Option<u32>,
     roots: Arc<Roots>,
+    has_reads: bool,
     /// Of the groups, and of the lanes.
     names: Arc<[Vec<Bytes>; 2]>,
+    /// A group of each of those partitions.
+    greeted: Arc<[Bytes]>,
 }
 
 impl Tenants {
-    pub fn new(client: Client, groups: u32, home: Option<u32>, roots: Arc<Roots>) -> Result<Self> {
+    pub fn new(remote: Remote, groups: u32, home: Option<u32>) -> Result<Self> {
+        let Remote { client, roots, has_reads } = remote;
         let held = home.map_or(Ok(Positions::all()), |home| owned(&client.partition(home)))?;
         let names = |prefix, count| (0..count).map(move |it| Bytes::from(format!("{prefix}{it}")));
         let chosen = names("bench", NAMES).filter(|name| held.contains(Position::of(name)));
@@ -44,8 +51,36 @@ impl Tenants {
             chosen.len() == groups as usize,
             "that partition holds too little of the pool for {groups} groups"
         );
-        runtime::block_on(client.group(Group::new(chosen[0].clone())).locate())?;
-        Ok(Self { client, home, roots, names: Arc::new([chosen, names("", LANES).collect()]) })
+        let locate = async |name: &Bytes| {
+            anyhow::Ok((
+                client.group(Group::new(name.clone())).locate().await?.partition,
+                name.clone(),
+            ))
+        };
+        let mut greeted = BTreeMap::from([runtime::block_on(locate(&chosen[0]))?]);
+        let others = join_all(chosen.iter().take(GREETED).map(|name| within_a_while(locate(name))));
+        greeted.extend(runtime::block_on(others).into_iter().flatten().flatten());
+        let greeted = greeted.into_values().collect();
+        let names = Arc::new([chosen, names("", LANES).collect()]);
+        Ok(Self { client, home, roots, has_reads, names, greeted })
+    }
+
+    /// Uses each way that a load will, and changes nothing. If this fails, the run will say why.
+    async fn greet(self) {
+        let greet = async |name: &Bytes| {
+            let (group, (done, answered)) = (Group::new(name.clone()), oneshot::channel());
+            self.submit(Commit::new().in_group(group.clone()), |it| drop(done.send(it)));
+            answered.await.ok();
+            let read = |mut lane| {
+                let mut group = group.clone();
+                self.relabel(&mut group, &mut lane);
+                self.client.group(group).read(greeting(lane))
+            };
+            if self.has_reads {
+                join_all([0, 1].map(read)).await;
+            }
+        };
+        join_all(Vec::from_iter(self.greeted.iter().map(greet))).await;
     }
 
     /// The group of the conversation that has `key`. The `n`th gets a share of about 1 / `n`.
@@ -83,15 +118,8 @@ fn owned(client: &Client) -> Result<Positions> {
 impl Target for Tenants {
     fn session(&self) -> Box<dyn Session> {
         let session = Self { client: self.client.fork(), ..self.clone() };
-        // Finding the partitions is not part of the first commits' waits.
-        let names = self.names[0].iter().take(256);
-        let commits = names.map(|name| {
-            let (done, answered) = oneshot::channel();
-            session
-                .submit(Commit::new().in_group(Group::new(name.clone())), |it| drop(done.send(it)));
-            answered
-        });
-        crate::remote::briefly(join_all(commits));
+        // Finding the partitions is not part of the first requests' waits.
+        briefly(session.clone().greet());
         Box::new(session)
     }
 
@@ -134,5 +162,9 @@ impl Session for Tenants {
         }
         let reader = self.client.group(group.expect("the load makes no empty read"));
         reader.submit_read(reads, move |reads, _| reply.reads(reads.map(|it| it.answers)));
+    }
+
+    fn keep_warm(&mut self) {
+        runtime::get().spawn(self.clone().greet());
     }
 }

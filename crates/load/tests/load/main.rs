@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use clap::ValueEnum;
+use clap::{Parser, ValueEnum};
 use model::{Fault, Model};
 use shardroot_load::*;
 use shardroot_store::{Bytes, Commit, Op, Read};
@@ -151,6 +151,58 @@ fn servers_that_cannot_say_what_they_used_get_no_figures() {
     let report = drive(&Silent(Model::new(None)), Workload::Standard, 100);
     assert_eq!((report.disk_bytes_per_commit, report.memory_bytes), (None, None));
     assert!(drive(&Model::new(None), Workload::Standard, 100).memory_bytes > Some(0));
+}
+
+#[derive(Parser)]
+struct Flags {
+    #[command(flatten)]
+    load: LoadArgs,
+}
+
+fn bench(target: &dyn Target, flags: &str, control: Control) -> Report {
+    Flags::parse_from(format!("bench {flags}").split(' ')).load.run(target, SHARDS, control)
+}
+
+#[test]
+fn a_benchmarks_clients_connect_once_and_its_parts_share_them() {
+    struct Counted(Model, AtomicU64);
+    impl Target for Counted {
+        fn session(&self) -> Box<dyn Session> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            self.0.session()
+        }
+    }
+    let opened = ["1/3", "2/3", "3/3"].map(|part| {
+        let target = Counted(Model::new(None), 0.into());
+        let flags = format!("--connections=100 --preload=9 --duration=0 --seed=1 --part={part}");
+        assert_eq!(bench(&target, &flags, Control::default()).wrong, 0);
+        target.1.into_inner()
+    });
+    assert_eq!(opened, [34, 33, 33]);
+}
+
+#[test]
+fn parts_post_to_one_room_and_their_slices_have_every_wait() {
+    let (model, mut sliced, mut answered) = (Model::new(None), 0, 0);
+    for part in ["1/2", "2/2"] {
+        let mut each_second = |second: &Second| {
+            let counts =
+                second.slices.iter().map(|it| it.commit_waits.count() + it.read_waits.count());
+            sliced += counts.sum::<u64>();
+        };
+        let (each_second, slices) = (Some(&mut each_second as _), 10.try_into().ok());
+        let flags = "--workload=crowd --preload=50 --rate=400 --duration=250ms --seed=1";
+        let control = Control { each_second, slices, ..Control::default() };
+        let report = bench(&model, &format!("{flags} --part={part}"), control);
+        assert_eq!(report.wrong, 0, "{report:?}");
+        answered += report.commit_waits.count() + report.read_waits.count();
+    }
+    assert_eq!(sliced, answered);
+    let room = |commit: &Commit| match &commit.ops[0] {
+        Op::Append { prefix, .. } => Some(prefix.clone()),
+        _ => None,
+    };
+    assert_eq!(HashSet::<_>::from_iter(model.commits().iter().filter_map(room)).len(), 1);
 }
 
 #[test]

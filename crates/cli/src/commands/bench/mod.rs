@@ -2,7 +2,7 @@
 
 mod trace;
 
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
+use shardroot_client::Client;
 use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target};
 
 use self::trace::Trace;
@@ -36,6 +37,9 @@ pub struct Args {
     /// Start at this many seconds since 1970, so that the output of many generators lines up
     #[arg(long, value_name = "SECONDS", value_parser = LoadArgs::duration)]
     start_at: Option<Duration>,
+    /// Add to each second's line the histograms of its N parts, which merge with other generators'
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100))]
+    histograms: Option<u32>,
     /// Also print one in N of the roots that were returned: those whose first two bytes N divides
     #[arg(long, value_name = "N", requires = "addr")]
     print_roots: Option<NonZeroU16>,
@@ -79,6 +83,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     });
 
     let roots = Arc::new(Roots::new(args.print_roots));
+    let has_reads = args.load.has_reads();
+    let remote =
+        |client: &Client| Remote { client: client.clone(), roots: roots.clone(), has_reads };
     let report = args.writer.to_show(
         |_| args.groups.is_some(),
         |writer| {
@@ -86,14 +93,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let target: Box<dyn Target> = match writer {
                 Writer::Client { client, .. } if let Some(groups) = args.groups => {
                     let home = args.writer.target.remote.partition;
-                    Box::new(Tenants::new(client.clone(), groups, home, roots.clone())?)
+                    Box::new(Tenants::new(remote(client), groups, home)?)
                 }
                 Writer::Store(store, _) => {
                     ensure!(!store.info().is_pooled(), POOLED);
                     let readers = if args.load.reads_inline() { 0 } else { READERS };
                     Box::new(Library::new(store.clone(), readers))
                 }
-                Writer::Client { client, .. } => Box::new(Remote(client.clone(), roots.clone())),
+                Writer::Client { client, .. } => Box::new(remote(client)),
             };
             let spinner = progress::spinner("bench");
             let mut each_second = |second: &Second| {
@@ -102,7 +109,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 }
             };
             let (warmup, stop) = (args.warmup, stop.clone());
-            let control = Control { start_at, warmup, stop, each_second: Some(&mut each_second) };
+            let slices = args.histograms.and_then(NonZeroU32::new);
+            let control = Control {
+                start_at,
+                warmup,
+                stop,
+                each_second: Some(&mut each_second),
+                slices,
+                ..Control::default()
+            };
             match trace {
                 Some(trace) => trace.replay(&*target, shards, control),
                 None => Ok(args.load.run(&*target, shards, control)),
