@@ -13,6 +13,8 @@ A setting is CORES:WORKLOAD:RATE, with cores for each copy. These may follow, in
 `:1GiB`; `:300clients`, or `:few` for a handful in one process, which gather their requests;
 and `:standbys`, which adds three more copies 80 ms away, and prints their lag.
 
+A server may be `shardroot-floor`, which gives the least that the same callers can cost.
+
 Each run prints a line, and a summary comes last. Waits are in ms, and count from when a request
 was due. `reads` is their median and p99. `start` is the answers of the first five seconds, and
 `steady` the rest, whose `usual` is the median second's p99 and whose `slow` counts the seconds that
@@ -38,6 +40,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))  # For `harness`.
 
 import trial
+from floor import READS, is_floor
 from result import START_SECONDS, Result, summary
 from setting import HEADLINES, Setting
 
@@ -58,7 +61,12 @@ def parse() -> argparse.Namespace:
     add, headlines = parser.add_argument, list(map(Setting.parse, HEADLINES))
     add("settings", nargs="*", type=Setting.parse, default=headlines, help=" ".join(HEADLINES))
     add("--server", type=Path, action="append", help="the nodes' binary; repeat it to alternate")
-    add("--generator", type=Path, help="the binary that makes the load [the last server]")
+    add(
+        "--generator",
+        type=Path,
+        action="append",
+        help="makes the load; or one for each server [the last server]",
+    )
     add("--rounds", type=int, default=1, help="runs of each build in each setting [1]")
     add("--seconds", type=int, default=120, help="of each run [120]")
     add("--search", action="store_true", help="go on from each rate to the highest that holds")
@@ -74,7 +82,7 @@ def parse() -> argparse.Namespace:
     add("--load", action="append", default=[], help="a flag for `bench`: --load=--reads=0")
     add(
         "--beside",
-        help="a shell command for each run, with $ADDRS, and pids in $LEADER and $FOLLOWER",
+        help="a shell command for each run, with $ADDRS and the pids $LEADER, $FOLLOWER, $CLIENT",
     )
     add("--each-second", action="store_true", help="also print each second's waits")
     add("--stages", action="store_true", help="also print each stage's mean, in µs")
@@ -87,14 +95,21 @@ def parse() -> argparse.Namespace:
     add("--log-lines", type=int, default=0, help="also print so many of the nodes' warnings")
     args = parser.parse_intermixed_args()
     args.server = args.server or [Path("target/release/shardroot")]
-    args.generator = args.generator or args.server[-1]
+    args.generator = args.generator or [it for it in args.server if not is_floor(it)][-1:]
+    if len(args.generator) < 2:
+        args.generator = (args.generator or args.server[:1]) * len(args.server)
+    if len(args.generator) != len(args.server):
+        parser.error("give one generator, or one for each server")
     args.cpus = args.cpus or sorted(os.sched_getaffinity(0))
-    if missing := [it for it in [*args.server, args.generator] if not os.access(it, os.X_OK)]:
+    if missing := [it for it in args.server + args.generator if not os.access(it, os.X_OK)]:
         parser.error(f"no program at {missing[0]}: run `cargo build --release -p shardroot`")
     if args.seconds <= START_SECONDS:
         parser.error(f"a run must last over {START_SECONDS} seconds")
     if args.copies == 1 and (args.fault or any(it.has_groups for it in args.settings)):
         parser.error("a lone node takes only `:plain` settings, and no fault")
+    suits_floor = all(it.workload in READS and not it.has_standbys for it in args.settings)
+    if any(map(is_floor, args.server)) and (args.fault or args.copies == 1 or not suits_floor):
+        parser.error(f"the floor takes three copies under {' or '.join(READS)}, and no fault")
     needed = args.copies * max(it.cores << it.has_standbys for it in args.settings)
     if len(args.cpus) < needed and not args.share_cores:
         parser.error(f"the copies need {needed} cores, and there are {len(args.cpus)}")
@@ -104,7 +119,8 @@ def parse() -> argparse.Namespace:
 
 
 def run(server: Path, setting: Setting, seed: int) -> Result:
-    result = trial.run(args, server.absolute(), setting, seed)
+    generator = args.generator[args.server.index(server)]
+    result = trial.run(args, server.absolute(), generator, setting, seed)
     print(setting, name_of(server), result, flush=True)
     results.setdefault((setting, server), []).append(result)
     return result

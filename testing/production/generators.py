@@ -5,7 +5,9 @@ import os
 import subprocess
 import time
 from argparse import Namespace
+from pathlib import Path
 
+import floor
 from copies import Copy, on
 from result import Json
 from setting import Setting
@@ -22,15 +24,16 @@ END_SECONDS = 150
 
 
 class Generators:
-    def __init__(self, args: Namespace, copies: list[Copy], setting: Setting, seed: int) -> None:
+    def __init__(
+        self, args: Namespace, program: Path, copies: list[Copy], setting: Setting, seed: int
+    ) -> None:
         self.cores, self.seconds = sorted(os.sched_getaffinity(0)), args.seconds
         clients, cores = setting.clients or 1, len(self.cores)
         count = min(clients, args.processes or max(PROCESSES, cores))
         self.begin = round(time.time() + CONNECT_SECONDS + CLIENT_SECONDS * clients / cores, 1)
         addrs = ",".join(copy.addr for copy in copies)
-        bench = [args.generator, "bench", "--json", "--addr", addrs, *setting.load(), *args.load]
-        bench += ["--seed", seed, "--start-at", self.begin, "--duration", args.seconds]
-        bench += ["--histograms", 10 if args.fault else 1]
+        flags = ["--addr", addrs, "--start-at", self.begin, "--duration", args.seconds]
+        flags += ["--histograms", 10 if args.fault else 1, *args.load]
         # They write to files, so that nothing here takes their cores or holds them up.
         self.files = [copies[0].home.parent / f"load{at}" for at in range(count)]
         self.log = copies[0].home.parent / "load-log"
@@ -39,7 +42,12 @@ class Generators:
             # On two cores, a process has one thread for its clients and one for making the load.
             width = max(2, cores // count)
             own = {self.cores[(at * cores // count + it) % cores] for it in range(width)}
-            command = [*on(sorted(own)), *bench, "--part", f"{at + 1}/{count}"]
+            if floor.is_floor(program):
+                command = floor.clients(program, setting, at, count)
+            else:
+                command = [program, "bench", "--json", *setting.load(), "--seed", seed]
+                command += ["--part", f"{at + 1}/{count}"]
+            command = [*on(sorted(own)), *command, *flags]
             with file.open("w") as output, self.log.open("a") as log:
                 self.processes.append(copies[0].launcher.start(command, stdout=output, stderr=log))
         self.pids = [it.pid for it in self.processes]

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
+import floor
 from copies import Copy, core_seconds, create
 from generators import Generators
 from result import Cost, LoadCost, Result
@@ -41,7 +42,7 @@ FAULTS: dict[str, list[Step]] = {
 }
 
 
-def run(args: Namespace, server: Path, setting: Setting, seed: int) -> Result:
+def run(args: Namespace, server: Path, generator: Path, setting: Setting, seed: int) -> Result:
     taken = args.copies * setting.cores * (1 + setting.has_standbys)
     cpus = args.cpus * taken  # Only with --share-cores do they come round again.
     own = [cpus[at : at + setting.cores] for at in range(0, taken, setting.cores)]
@@ -50,12 +51,16 @@ def run(args: Namespace, server: Path, setting: Setting, seed: int) -> Result:
         home = Path(launcher.enter_context(tempfile.TemporaryDirectory(dir=args.images)))
         copies = [Copy(launcher, home / str(n), it, args.fs) for n, it in enumerate(own)]
         world = launcher.enter_context(closing(World())) if setting.has_standbys else None
-        copies, far = create(copies[:3], server, setting, args.serve, world), copies[3:]
+        copies, far = copies[:3], copies[3:]
+        if floor.is_floor(server):
+            copies, generator = floor.create(copies, server, args.serve), server
+        else:
+            copies = create(copies, server, setting, args.serve, world)
         standbys = Standbys(world, server, copies[0], far) if world else None
         steps = FAULTS.get(args.fault, [])
         if standbys and args.switch:
             steps = [lambda _: standbys.switch("west"), lambda _: standbys.switch("home")]
-        result = measure(args, copies, setting, seed, steps)
+        result = measure(args, Generators(args, generator, copies, setting, seed), copies, steps)
         result.standbys = f" | {standbys.end()}" if standbys else ""
         if args.stages:
             print_stages(copies)
@@ -63,13 +68,10 @@ def run(args: Namespace, server: Path, setting: Setting, seed: int) -> Result:
         return result
 
 
-def measure(
-    args: Namespace, copies: list[Copy], setting: Setting, seed: int, faults: list[Step]
-) -> Result:
-    load = Generators(args, copies, setting, seed)
+def measure(args: Namespace, load: Generators, copies: list[Copy], faults: list[Step]) -> Result:
     load.wait_until(-LOOK_SECONDS)
     if args.beside:
-        start_beside(copies[0].launcher, args.beside, copies)
+        start_beside(copies[0].launcher, args.beside, copies, load.pids[0])
     nodes, clients = [Threads(it.process.pid) for it in copies], list(map(Threads, load.pids))
     before, stolen = [copy.used() for copy in copies], core_seconds(args.cpus)[1]
     load_busy = core_seconds(load.cores)[0]
@@ -98,10 +100,12 @@ def measure(
     commits, reads = (max(1, round(scale * answered(it))) for it in (timed.commits, timed.reads))
     costs = []
     for copy, threads, then, now in zip(copies, nodes, before, after, strict=True):
-        busy = (now.busy_seconds - then.busy_seconds) / setting.cores / args.seconds
+        busy = (now.busy_seconds - then.busy_seconds) / len(copy.cores) / args.seconds
         cpu, written = now.cpu_seconds - then.cpu_seconds, now.disk_bytes - then.disk_bytes
         cpu = cpu if now.process == then.process else math.nan
-        requests = now.reads - then.reads + commits * (copy is copies[0])
+        # The floor has no metrics, and its followers share the reads evenly.
+        own_reads = now.reads - then.reads if copy.command else reads // 2 * (copy is not copies[0])
+        requests = own_reads + commits * (copy is copies[0])
         callers = micros([threads], "callers") / requests if requests > 0 else math.nan
         costs.append(Cost(1e6 * cpu / commits, callers, busy, written / commits, copy.peak_bytes()))
     if args.threads:
@@ -126,8 +130,8 @@ def print_each_second(slices: list[Slice]) -> None:
         print(second + 1, f"p50={p50:.1f} p99={p99:.1f} read_p99={reads:.1f}")
 
 
-def start_beside(launcher: Launcher, command: str, copies: list[Copy]) -> None:
-    pids = {"LEADER": copies[0].process.pid, "FOLLOWER": copies[-1].process.pid}
+def start_beside(launcher: Launcher, command: str, copies: list[Copy], client: int) -> None:
+    pids = {"LEADER": copies[0].process.pid, "FOLLOWER": copies[-1].process.pid, "CLIENT": client}
     environment = os.environ | {name: str(pid) for name, pid in pids.items()}
     environment["ADDRS"] = ",".join(copy.addr for copy in copies)
     shell = launcher.start(["bash", "-c", command], env=environment, process_group=0)

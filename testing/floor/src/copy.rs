@@ -11,7 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::record::{self, Record};
-use crate::wire;
+use crate::wire::Kind;
+use crate::{desk, wire};
 
 /// As many syncs overlap as in the store.
 const SYNCS: usize = 4;
@@ -29,6 +30,18 @@ pub struct Args {
     /// Added to every sync
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     fsync_delay: Duration,
+    /// Where clients call. A leader then feeds itself with their commits
+    #[arg(long, value_name = "HOST:PORT", requires = "barriers")]
+    callers: Option<String>,
+    /// Where the leader answers the barriers of its followers' reads
+    #[arg(long, value_name = "HOST:PORT", requires = "callers")]
+    barriers: Option<String>,
+    /// A follower's threads for callers
+    #[arg(long, default_value = "2")]
+    threads: usize,
+    /// The least time between such a thread's turns. A short one costs wakeups, and a long one waits
+    #[arg(long, default_value = "500us", value_parser = humantime::parse_duration)]
+    gap: Duration,
 }
 
 /// Counts of bytes. Each only rises.
@@ -69,7 +82,18 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     // A copy listens only once its followers do, so a caller that gets through finds all ready.
     let followers: Vec<_> =
         args.followers.iter().map(|addr| wire::dial(addr)).collect::<Result<_, _>>()?;
-    let (socket, _) = TcpListener::bind(&args.listen)?.accept()?;
+    let listener = TcpListener::bind(&args.listen)?;
+    match args.callers.as_deref().zip(args.barriers.as_deref()) {
+        Some(addrs) if followers.is_empty() => {
+            desk::start(Kind::Read, addrs, args.threads, args.gap)?
+        }
+        Some((callers, barriers)) => {
+            desk::answer_barriers(barriers)?;
+            desk::start(Kind::Commit, (callers, &args.listen), 1, args.gap)?;
+        }
+        None => {}
+    }
+    let (socket, _) = listener.accept()?;
     socket.set_nodelay(true)?;
     let on_a_follower = if followers.is_empty() { u64::MAX } else { 0 };
     let ledger = Mutex::new(Ledger { on_a_follower, ..Ledger::default() });

@@ -9,10 +9,7 @@ use anyhow::ensure;
 use hdrhistogram::Histogram;
 use humantime::parse_duration;
 
-use crate::wire;
-
-/// The bytes of a standard commit in the store's batch.
-const COMMIT: usize = 494;
+use crate::wire::{self, COMMIT};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -9,6 +9,33 @@ use anyhow::Context;
 /// How long the other end may take to start.
 const PATIENCE: Duration = Duration::from_secs(300);
 
+/// The bytes of a standard commit in the store's batch.
+pub const COMMIT: usize = 494;
+
+/// What a caller asks of a copy: commits of the leader, and reads of a follower.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Commit,
+    Read,
+}
+
+impl Kind {
+    pub fn request_bytes(self) -> usize {
+        match self {
+            Self::Commit => COMMIT,
+            Self::Read => 64,
+        }
+    }
+
+    /// A read's is about the mean of nine gets and a scan.
+    pub fn answer_bytes(self) -> usize {
+        match self {
+            Self::Commit => 64,
+            Self::Read => 700,
+        }
+    }
+}
+
 pub fn dial(addr: &str) -> anyhow::Result<TcpStream> {
     let start = Instant::now();
     loop {
