@@ -16,12 +16,13 @@ use tonic::{Code, Status};
 use crate::lane::{Lane, Opening, TICK, Traffic};
 use crate::readers::Readers;
 use crate::route::{Node, Route};
+use crate::spread::WAIT_SLACK;
 use crate::window::{Slot, Window};
 use crate::{Error, Group, Read, Reads, Result, Seq, ShardId};
 
 /// Roughly what a query and each of its reads hold besides keys.
 const OVERHEAD: usize = 100;
-/// How often a lane looks for reads to hedge.
+/// The least time between two looks for reads to hedge.
 const HEDGE_TICK: Duration = Duration::from_millis(3);
 
 type Done = Box<dyn FnOnce(Result<Reads>) + Send>;
@@ -165,27 +166,32 @@ impl Traffic for Queries {
         Box::pin(query_stream(node.line.channel.clone(), batches))
     }
 
-    fn tick(&self) -> Duration {
-        if self.readers.is_some() { HEDGE_TICK } else { TICK }
+    fn first_tick(&self) -> Duration {
+        if self.readers.is_some() { WAIT_SLACK } else { TICK }
     }
 
-    fn hedge(&mut self, window: &mut Window<Request>) {
-        let Some(readers) = self.readers() else { return };
+    fn hedge(&mut self, window: &mut Window<Request>) -> Duration {
+        let Some(readers) = self.readers() else { return TICK };
         let now = Instant::now();
-        let Some((stand_in, before)) = readers.stand_in(self.replica, now) else { return };
-        let mut longest = None;
-        for (index, Slot { request, cost, is_named, .. }) in window.waiting_from(self.unhedged) {
-            if request.queued >= before {
+        let stand_in = readers.stand_in(self.replica, now);
+        let (from, mut longest, mut next_wait) = (self.unhedged, None, Duration::ZERO);
+        // The answered ones behind a read that is stuck are passed only once.
+        self.unhedged = window.first_index() + window.len() as u64;
+        for (index, Slot { request, cost, is_named, .. }) in window.waiting_from(from) {
+            let Some((stand_in, _)) = stand_in.filter(|&(_, before)| request.queued < before)
+            else {
+                (self.unhedged, next_wait) = (index, now - request.queued);
                 break;
-            }
+            };
             longest.get_or_insert(now - request.queued);
-            self.unhedged = index + 1;
             if !request.is_hedge {
                 readers.hedge(stand_in, request.hedge(), *cost, *is_named);
             }
         }
         // A replica that has stopped gives no answer to time.
         longest.inspect(|&wait| readers.spread.note(self.replica, wait));
+        // None is late sooner than this. One that no replica can take yet is looked at less and less often.
+        WAIT_SLACK.saturating_sub(next_wait).max(next_wait / 4).clamp(HEDGE_TICK, TICK)
     }
 
     fn new_batch(route: &Route, _: &Node) -> QueryBatch {
@@ -203,11 +209,12 @@ impl Traffic for Queries {
         answers: pb::AnswerBatch,
         window: &mut Window<Request>,
         route: &Route,
+        now: Instant,
     ) -> Result<()> {
         let (mut result, readers, mut reached) = (Ok(()), self.readers(), None);
         route.seen.reach(answers.reached);
         if let Some(readers) = readers.as_ref().filter(|_| answers.is_swamped) {
-            readers.spread.note_swamped(self.replica, Instant::now());
+            readers.spread.note_swamped(self.replica, now);
         }
         for pb::Reply { tag, result: reply } in answers.replies {
             let reads = match reply {
@@ -225,7 +232,7 @@ impl Traffic for Queries {
             }
             if let Some(slot) = window.take(tag) {
                 if let Some(readers) = readers.as_ref().filter(|_| slot.request.is_timed) {
-                    readers.spread.note(self.replica, slot.request.queued.elapsed());
+                    readers.spread.note(self.replica, now - slot.request.queued);
                 }
                 reached = reached.max(Some(slot.request.queued));
                 (slot.request.done)(reads.map_err(|status| match status.code() {
@@ -235,7 +242,7 @@ impl Traffic for Queries {
             }
         }
         if let Some((readers, queued)) = readers.zip(reached) {
-            readers.spread.reach(self.replica, queued, Instant::now());
+            readers.spread.reach(self.replica, queued, now);
         }
         result
     }

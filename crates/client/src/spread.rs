@@ -21,7 +21,7 @@ use crate::ShardId;
 /// Streams to spread reads over: one for each of a partition's replicas.
 pub(crate) const REPLICAS: usize = 3;
 /// A replica is slow if it takes twice as long as the quickest, and this much more.
-const WAIT_SLACK: Duration = Duration::from_millis(10);
+pub(crate) const WAIT_SLACK: Duration = Duration::from_millis(10);
 /// It takes this much more again to bring the leader in, or to hedge against one that still answers.
 const PATIENCE: Duration = Duration::from_millis(40);
 /// A replica that has said that it has too many reads is believed for this long.

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_wire::{EncodedBatch, EncodedCommit, Task, parse_root, pb};
+use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
 
 pub(crate) use self::caller::{Caller, Departures};
@@ -302,6 +303,7 @@ impl Traffic for Commits {
         answers: pb::OutcomeBatch,
         window: &mut Window<Request>,
         route: &Route,
+        _: Instant,
     ) -> Result<()> {
         route.seen.reach(answers.reached);
         self.answered_under = Some(self.under.1);

@@ -14,6 +14,8 @@ use crate::route::Route;
 /// The cost of all unanswered requests. It passes a limit by at most one request per caller.
 pub(crate) struct Load {
     route: Arc<Route>,
+    /// The cost at which it is full.
+    most: usize,
     cost: AtomicUsize,
     fell: Notify,
     overload: Mutex<Overload>,
@@ -30,6 +32,7 @@ impl Load {
         let (cost, fell, turned_away, promised) = Default::default();
         let overload = Mutex::new(Overload::new(haste, Instant::now()));
         Self {
+            most: route.fleet.config.queue_bytes.max(1),
             route,
             cost,
             fell,
@@ -71,17 +74,23 @@ impl Load {
     }
 
     pub fn remove(&self, cost: usize) {
-        if cost > 0 {
-            self.cost.fetch_sub(cost, Relaxed);
+        // Only a full queue has anyone waiting.
+        if cost > 0 && self.cost.fetch_sub(cost, Relaxed) >= self.most {
             self.fell.notify_waiters();
         }
     }
 
     /// Removes the `cost` of requests that a node has answered, out of `backlog`. Says whether
     /// the lane has begun to shed.
-    pub(super) fn answered(&self, cost: usize, backlog: Backlog, longest_wait: Duration) -> bool {
+    pub(super) fn answered(
+        &self,
+        cost: usize,
+        backlog: Backlog,
+        longest_wait: Duration,
+        now: Instant,
+    ) -> bool {
         self.remove(cost);
-        let (now, turned_away) = (Instant::now(), self.turned_away.swap(false, Relaxed));
+        let turned_away = self.turned_away.swap(false, Relaxed);
         let mut overload = self.overload.lock();
         overload.note(&Answered { backlog, longest_wait, cost, turned_away }, now);
         let limit = overload.limit(now).filter(|_| !self.route.is_loader.load(Relaxed));
@@ -90,7 +99,7 @@ impl Load {
     }
 
     fn is_full(&self) -> bool {
-        self.cost() >= self.route.fleet.config.queue_bytes.max(1)
+        self.cost() >= self.most
     }
 
     fn is_shedding(&self) -> bool {

@@ -1,12 +1,14 @@
-//! The timers of one stream: when to check deadlines, to look for a rival, and to leave.
+//! The timers of one stream: when to look for a rival, and to leave.
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::BoxFuture;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::TICK;
 use crate::Result;
 use crate::route::{Node, Route, SUSPECT_AFTER};
 use crate::search::Want;
@@ -25,49 +27,53 @@ pub(super) struct Watch<'a> {
     heard: Instant,
     idle: bool,
     is_outdated: bool,
-    period: Duration,
-    tick: Pin<Box<Sleep>>,
+    /// When that was last asked.
+    compared: Instant,
+    /// No request moves it. It fires about once in a lease, and only then is it set again.
+    lease: Pin<Box<Sleep>>,
     /// The search for a node that has succeeded this one, while it is silent.
     rival: Option<BoxFuture<'a, Result<Node>>>,
 }
 
 pub(super) enum Alarm {
-    /// Check the deadlines, and call [`Watch::rearm`].
-    Tick,
     LeaseEnded,
     Rival(Result<Box<Node>>),
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(route: &'a Arc<Route>, node: &'a Node, want: Want, period: Duration) -> Self {
-        let (now, tick) = (Instant::now(), Box::pin(sleep(period)));
-        let (opened, heard, idle, is_outdated) = (now, now, false, false);
-        Self { route, node, want, opened, heard, idle, is_outdated, period, tick, rival: None }
+    pub fn new(route: &'a Arc<Route>, node: &'a Node, want: Want) -> Self {
+        let (now, lease) = (Instant::now(), Box::pin(sleep(LEASE)));
+        let (opened, heard, idle, is_outdated) = (now, now, true, false);
+        let (compared, rival) = (now, None);
+        Self { route, node, want, opened, heard, idle, is_outdated, compared, lease, rival }
     }
 
-    pub async fn alarm(&mut self) -> Alarm {
-        tokio::select! {
-            Some(found) = OptionFuture::from(self.rival.as_mut()) => Alarm::Rival(found.map(Box::new)),
-            () = &mut self.tick => {
-                let misplaced = match self.want {
-                    Want::Nearest { .. } => self.opened.elapsed() >= NEAREST_LEASE,
-                    want => self.opened.elapsed() >= LEASE && !want.prefers(&self.node.info),
-                };
-                if self.idle || misplaced { Alarm::LeaseEnded } else { Alarm::Tick }
-            }
+    pub fn poll_alarm(&mut self, cx: &mut Context) -> Poll<Alarm> {
+        if let Some(Poll::Ready(found)) = self.rival.as_mut().map(|it| it.as_mut().poll(cx)) {
+            return Poll::Ready(Alarm::Rival(found.map(Box::new)));
         }
+        while self.lease.as_mut().poll(cx).is_ready() {
+            let now = Instant::now();
+            let misplaced = match self.want {
+                Want::Nearest { .. } => now >= self.opened + NEAREST_LEASE,
+                want => !want.prefers(&self.node.info),
+            };
+            let end = if self.idle { self.heard } else { now } + LEASE;
+            if misplaced || end <= now {
+                return Poll::Ready(Alarm::LeaseEnded);
+            }
+            self.lease.as_mut().reset(end);
+        }
+        Poll::Pending
     }
 
-    /// `idle` says that no request waits for an answer.
-    pub fn rearm(&mut self, idle: bool) {
-        self.idle = idle;
-        self.is_outdated = self.is_outdated || self.node.line.is_outdated();
-        if idle {
-            self.rival = None;
-        } else if self.heard.elapsed() >= SUSPECT_AFTER && self.rival.is_none() {
+    /// Call this at least once in a [`TICK`] while requests wait.
+    pub fn note_tick(&mut self) {
+        let now = Instant::now();
+        self.compare_certificates(now);
+        if now >= self.heard + SUSPECT_AFTER && self.rival.is_none() {
             self.rival = Some(Box::pin(self.route.rival(self.node, self.want)));
         }
-        self.tick.set(sleep(if idle { LEASE } else { self.period }));
     }
 
     /// Whether the stream has the role of a replaced certificate, as of the last tick or idle spell.
@@ -80,15 +86,25 @@ impl<'a> Watch<'a> {
         self.heard.elapsed()
     }
 
-    pub fn note_answer(&mut self) {
-        (self.heard, self.rival) = (Instant::now(), None);
+    pub fn note_answer(&mut self, now: Instant) {
+        (self.heard, self.rival) = (now, None);
     }
 
-    /// A node's silence counts only from when there was something to answer.
-    pub fn note_request(&mut self) {
-        if self.idle {
-            self.heard = Instant::now();
-            self.rearm(false);
+    /// The first after none. A node's silence counts only from when there was something to answer.
+    pub fn note_request(&mut self, now: Instant) {
+        (self.heard, self.idle) = (now, false);
+        self.compare_certificates(now);
+    }
+
+    /// No request waits for an answer any more.
+    pub fn note_idle(&mut self) {
+        (self.idle, self.rival) = (true, None);
+    }
+
+    fn compare_certificates(&mut self, now: Instant) {
+        if now >= self.compared + TICK {
+            self.compared = now;
+            self.is_outdated = self.is_outdated || self.node.line.is_outdated();
         }
     }
 }

@@ -75,7 +75,7 @@ async fn a_retry_that_has_waited_gets_the_receipt_of_its_attempt() {
         ahead: None,
     };
     let answers = pb::OutcomeBatch { saved: vec![saved], ..Default::default() };
-    Commits::new().settle(answers, &mut window, &route).unwrap();
+    Commits::new().settle(answers, &mut window, &route, Instant::now()).unwrap();
     assert_eq!(Vec::from_iter(outcomes.try_iter()), [("v", 7), ("v", 7)]);
     assert_eq!(window.len(), 1, "a different commit is for the node to judge");
 }
