@@ -24,7 +24,8 @@ pub(crate) struct Window<T> {
     /// `None` is an answered request behind an unanswered one. The front is never `None`.
     slots: VecDeque<Option<Slot<T>>>,
     first_index: u64,
-    /// The first index that the current stream has not been given.
+    /// The first unanswered request that the current stream has not been given, or the end. So no
+    /// look at the next request has to pass the gaps that shedding leaves.
     next_index: u64,
     /// The first index that no stream has been given.
     unused_index: u64,
@@ -101,10 +102,6 @@ impl<T> Window<T> {
         self.slots.iter().take(count as usize).flatten()
     }
 
-    pub fn is_waiting(&self, index: u64) -> bool {
-        self.offset(index).is_some_and(|offset| self.slots[offset].is_some())
-    }
-
     pub fn push(&mut self, slot: Slot<T>) {
         if self.last_deadline > Some(slot.deadline + TICK) {
             self.early.insert(self.first_index + self.slots.len() as u64, slot.deadline);
@@ -135,26 +132,22 @@ impl<T> Window<T> {
 
     /// The next request to send.
     pub fn peek(&self) -> Option<&Slot<T>> {
-        self.slots.range(self.offset(self.next_index)?..).flatten().next()
+        Some(self.slots[self.offset(self.next_index)?].as_ref().expect("it is past all gaps"))
     }
 
     /// Removes the next request to send, if `test` holds of it.
     pub fn take_next_if(&mut self, test: impl Fn(&Slot<T>) -> bool) -> Option<Slot<T>> {
-        let from = self.offset(self.next_index)?;
-        let offset = from + self.slots.range(from..).position(Option::is_some)?;
-        self.slots[offset].as_ref().filter(|slot| test(slot))?;
-        self.remove(offset)
+        self.peek().filter(|slot| test(slot))?;
+        self.remove(self.offset(self.next_index)?)
     }
 
     /// Marks the next request as sent, and gives its index and position.
     pub fn advance(&mut self) -> Option<(u64, u64, &mut T)> {
-        while !self.is_waiting(self.next_index) {
-            self.offset(self.next_index)?;
-            self.next_index += 1;
-        }
+        self.peek()?;
         let (index, position) = (self.next_index, self.first_position + self.sent.len() as u64);
         self.next_index += 1;
         self.unused_index = self.unused_index.max(self.next_index);
+        self.pass_gaps();
         self.sent.push_back(index);
         let slot = self.slots[(index - self.first_index) as usize].as_mut()?;
         slot.sends += 1;
@@ -224,6 +217,7 @@ impl<T> Window<T> {
         if let Some(unused) = self.offset(self.unused_index).filter(|_| self.has_overdue()) {
             let gaps = self.slots.range(unused..).take_while(|slot| slot.is_none()).count();
             self.slots.drain(unused..unused + gaps);
+            self.next_index = self.next_index.min(self.unused_index);
             let behind = self.early.split_off(&self.unused_index);
             self.early.extend(behind.into_iter().map(|(index, due)| (index - gaps as u64, due)));
         }
@@ -252,6 +246,12 @@ impl<T> Window<T> {
         std::mem::take(&mut self.freed)
     }
 
+    fn pass_gaps(&mut self) {
+        while self.offset(self.next_index).is_some_and(|offset| self.slots[offset].is_none()) {
+            self.next_index += 1;
+        }
+    }
+
     fn offset(&self, index: u64) -> Option<usize> {
         let offset = usize::try_from(index.checked_sub(self.first_index)?).ok()?;
         (offset < self.slots.len()).then_some(offset)
@@ -274,6 +274,7 @@ impl<T> Window<T> {
             self.first_index += 1;
         }
         self.next_index = self.next_index.max(self.first_index);
+        self.pass_gaps();
         while self.sent.pop_front_if(|index| *index < self.first_index).is_some() {
             self.first_position += 1;
         }
@@ -302,5 +303,41 @@ mod tests {
             told + &String::from_iter(late.iter().map(|it| it.request))
         };
         assert_eq!([1, 2, 3, 9].map(told), ["b", "c", "d", "a"]);
+    }
+
+    /// The next request must be at `next_index` itself, or each look at it would walk the gaps.
+    #[test]
+    fn no_gap_is_ever_left_before_the_next_request() {
+        for seed in 0..300 {
+            let (mut rng, start, mut window) =
+                (fastrand::Rng::with_seed(seed), Instant::now(), Window::new());
+            let at = |step| start + Duration::from_secs(step);
+            // What the current stream has yet to be given, and all that is unanswered.
+            let (mut unsent, mut waiting) = (BTreeSet::new(), BTreeSet::new());
+            for request in 0..300 {
+                let mut gone = Vec::new();
+                match rng.u8(..20) {
+                    ..8 => {
+                        let deadline = at(request + 20);
+                        window.push(Slot { request, cost: 1, deadline, sends: 0, is_named: true });
+                        _ = (unsent.insert(request), waiting.insert(request));
+                    }
+                    8..12 => assert_eq!(window.advance().map(|it| *it.2), unsent.pop_first()),
+                    12..15 => gone.extend(window.take(window.first_position + rng.u64(..4))),
+                    15 => gone = window.take_never_sent(),
+                    16 => gone = window.take_from(0, |slot| slot.request % 3 == 0),
+                    17 | 18 => gone = window.take_late(at(request), |_| true),
+                    _ => {
+                        window.rewind();
+                        unsent.clone_from(&waiting);
+                    }
+                }
+                for slot in gone {
+                    _ = (unsent.remove(&slot.request), waiting.remove(&slot.request));
+                }
+                let next = window.offset(window.next_index).map(|it| window.slots[it].as_ref());
+                assert_eq!(next.map(|it| it.map(|it| &it.request)), unsent.first().map(Some));
+            }
+        }
     }
 }
