@@ -4,6 +4,9 @@
 //! come: a burst ends, an outage has no answers, and a pipeline stops at its own depth. Then waiting
 //! helps nobody, so the lane keeps just enough in flight for the node to stay busy, and turns the
 //! rest away before they are sent. That costs the node nothing, and such a commit can never apply.
+//!
+//! The limit must not hide that the overload has passed. So a node is judged by the time in which it
+//! had something to answer, and a refusal shows an overload only if the node had no time to spare.
 
 use std::time::Duration;
 
@@ -17,6 +20,8 @@ const SUSTAINED: u32 = 8;
 /// It also needs a full queue, or a request that has waited this long. A shorter delay is often made
 /// up unaided.
 const LONG_WAIT: Duration = Duration::from_secs(2);
+/// A node had time to spare if the lane was empty for this share of a period.
+const SPARE: f64 = 0.1;
 
 /// A lane's unanswered requests. A pipeline's depth may bound either measure.
 #[derive(Clone, Copy, Default)]
@@ -44,8 +49,11 @@ pub(super) struct Overload {
     highest: Backlog,
     /// Periods of growth less periods of relief, up to [`SUSTAINED`].
     growth: u32,
-    /// The cost that a period has had answered lately.
-    capacity: f64,
+    /// The cost that a period has had answered lately, and the share of it in which requests waited.
+    answered: f64,
+    busy: f64,
+    /// When the last message came.
+    heard: Instant,
     /// Set during an overload: the limit goes no lower. If the node takes over a period to answer
     /// however little it is sent, a lower limit gets less answered, which would lower it again.
     least_limit: Option<usize>,
@@ -58,12 +66,20 @@ struct Period {
     began: Instant,
     peak: Backlog,
     answered: usize,
+    /// How long the lane was empty.
+    idle: Duration,
     turned_away: bool,
 }
 
 impl Period {
     fn new(began: Instant) -> Self {
-        Self { began, peak: Backlog::default(), answered: 0, turned_away: false }
+        Self {
+            began,
+            peak: Backlog::default(),
+            answered: 0,
+            idle: Duration::ZERO,
+            turned_away: false,
+        }
     }
 }
 
@@ -74,7 +90,9 @@ impl Overload {
             period: Period::new(now),
             highest: Backlog::default(),
             growth: 0,
-            capacity: 0.0,
+            answered: 0.0,
+            busy: 0.0,
+            heard: now,
             least_limit: None,
             gap: None,
         }
@@ -83,7 +101,12 @@ impl Overload {
     /// The cost that the lane may hold, if it is overloaded.
     pub fn limit(&self, now: Instant) -> Option<usize> {
         let least_limit = self.least_limit.filter(|_| !self.has_lapsed(now))?;
-        Some(least_limit.max(self.capacity as usize))
+        Some(least_limit.max(self.capacity()))
+    }
+
+    /// The cost that a period would have answered if the lane were never empty.
+    fn capacity(&self) -> usize {
+        (self.answered / self.busy.max(f64::EPSILON)) as usize
     }
 
     /// Whether the lane has been idle, or its node away, for so long that the past says nothing.
@@ -100,6 +123,8 @@ impl Overload {
         period.peak.count = period.peak.count.max(answered.backlog.count);
         period.peak.cost = period.peak.cost.max(answered.backlog.cost);
         period.answered += answered.cost;
+        period.idle += (now - self.heard).saturating_sub(answered.longest_wait);
+        self.heard = now;
         period.turned_away |= answered.turned_away;
         if now >= period.began + PERIOD {
             self.end_period(answered.longest_wait, now);
@@ -107,28 +132,30 @@ impl Overload {
     }
 
     fn end_period(&mut self, longest_wait: Duration, now: Instant) {
-        let Period { began, peak, answered, turned_away } =
+        let Period { began, peak, answered, idle, turned_away } =
             std::mem::replace(&mut self.period, Period::new(now));
+        let spare = idle.div_duration_f64(now - began);
+        let turned_away = turned_away && spare < SPARE;
         let has_grown = peak.count > self.highest.count && peak.cost > self.highest.cost;
         self.gap = Some(now - began).filter(|&gap| gap >= LONG_WAIT && longest_wait >= LONG_WAIT);
         let periods = if self.gap.is_some() { SUSTAINED / 2 } else { 1 };
         self.growth = match has_grown || turned_away {
             true => SUSTAINED.min(self.growth + self.haste * periods),
-            false => self.growth.saturating_sub(periods),
+            false => self.growth.saturating_sub(periods.max(idle.div_duration_f64(PERIOD) as u32)),
         };
         if has_grown || self.growth == 0 {
             self.highest = peak;
         }
         // A node that answers in bursts needs a burst's worth in flight.
         let share = if self.gap.is_some() { 1.0 } else { PERIOD.div_duration_f64(now - began) };
-        let answered = answered as f64 * share;
-        self.capacity += (answered - self.capacity) / 3.0;
+        self.answered += (answered as f64 * share - self.answered) / 3.0;
+        self.busy += (1.0 - spare - self.busy) / 3.0;
         if self.growth == 0 {
             self.least_limit = None;
         } else if self.growth == SUSTAINED
             && (self.haste * longest_wait >= LONG_WAIT || turned_away)
         {
-            self.least_limit.get_or_insert(1 + self.capacity as usize / 2);
+            self.least_limit = self.least_limit.or(Some(1 + self.capacity() / 2));
         }
     }
 }
@@ -224,6 +251,20 @@ mod tests {
             let fate = run(offered, |_| CAPACITY);
             assert!(fate(0..10_000).refused > 0);
             assert_eq!(fate(10_000..30_000).refused, 0);
+        }
+    }
+
+    #[test]
+    fn an_overload_ends_once_the_node_is_quick_again_though_bursts_pass_its_limit() {
+        // The larger burst takes even the quick node more than a period.
+        for (burst, every) in [(1_000, 500), (8_000, 500), (8_000, 1_500)] {
+            let offered = |now, _| match now {
+                ..8_000 => 2,
+                _ => burst * usize::from(now % every == 0),
+            };
+            let fate = run(offered, |now| if now < 8_000 { 1 } else { CAPACITY });
+            assert!(fate(0..8_000).refused > 0);
+            assert_eq!(fate(13_000..30_000).refused, 0, "{burst} every {every} ms");
         }
     }
 
