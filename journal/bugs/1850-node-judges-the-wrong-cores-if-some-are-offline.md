@@ -1,6 +1,6 @@
 # 1850. A node judges the wrong cores if some CPUs are offline
 
-Status: open
+Status: fixed
 Found by: a tester of 0.6.0
 
 **Trigger.** A CPU with a lower number than the node's is offline. Linux then leaves its line out of `/proc/stat`. The script shows the node such a file, and takes no real CPU offline. Busy programs then come to the node's two cores.
@@ -9,8 +9,6 @@ Found by: a tester of 0.6.0
 
 **Cause.** `procfs` gives `cpu_time` in the order of the lines, and drops their names. `Spell::between` in `crates/server/src/placement.rs` indexes it by a CPU's number.
 
-**Fix.** Not tried. Read the number in each `cpuN` line.
+**Fix.** `placement/machine.rs` reads the number in each `cpuN` line, and gives the times by it. `Totals::read` in `cluster/core_watch.rs`, which decides whether a leader is starved, had the same mistake and now uses the same code. It costs nothing.
 
-**Elsewhere.** `Totals::read` in `crates/server/src/cluster/core_watch.rs` does the same, and it decides whether a leader is starved. That was not tried.
-
-**Test.** `promise/node-judges-the-wrong-cores-if-some-are-offline`, which is expected to fail.
+**Test.** `a_core_is_found_by_its_number_though_others_are_offline`, and the script `promise/node-judges-the-wrong-cores-if-some-are-offline`, which needs four quiet cores.

@@ -5,15 +5,19 @@
 //! that order and write the other. Either would do harm beside a busy program, under a quota, or on cores that are
 //! full. So both are judged anew in each spell. See journal/commits/cores.md.
 
+pub(crate) mod machine;
+
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use procfs::CpuTime;
 use procfs::process::Process;
-use procfs::{CpuTime, CurrentSI, KernelStats};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use shardroot_store::disk::HELPER_NAME;
 use shardroot_store::env::{allow_low_priority, cores};
+
+use machine::{CoreTimes, Quotas, allowed, core_times};
 
 /// The kernel counts a core's time in hundredths of a second.
 const SPELL: Duration = Duration::from_millis(500);
@@ -44,11 +48,6 @@ pub fn place_threads() {
     let _ = thread::Builder::new().name("placement".into()).spawn(watch);
 }
 
-/// The cores that the process may use. Its main thread is never confined to a part of them.
-pub(crate) fn allowed() -> Option<CpuSet> {
-    sched_getaffinity(Pid::from_raw(std::process::id() as i32)).ok()
-}
-
 fn watch() {
     let (mut judge, mut last, mut times) = (Judge::default(), Used::now(), None);
     let (mut was_apart, mut has_confined) = (false, false);
@@ -58,10 +57,12 @@ fn watch() {
         let span = now.at - last.at;
         let own = (now.cpu - std::mem::replace(&mut last, now).cpu).div_duration_f64(span);
         let Some(allowed) = allowed() else { return };
-        let before = std::mem::replace(&mut times, (own >= BUSY).then(core_times).flatten());
-        // A quota makes the count of cores less than that of those allowed.
+        let before =
+            std::mem::replace(&mut times, (own >= BUSY).then(|| core_times(&allowed)).flatten());
+        // `cores` knows the quota at the start, wherever the control groups are mounted.
         let spell = (before.as_ref().zip(times.as_ref()))
             .filter(|_| allowed.count() as usize <= cores())
+            .filter(|_| Quotas::find().usable(&allowed) >= allowed.count().into())
             .and_then(|(before, after)| Spell::between(before, after, &allowed, own, span));
         let verdict = judge.after(spell.as_ref());
         allow_low_priority(verdict.lowers);
@@ -86,10 +87,6 @@ impl Used {
     }
 }
 
-fn core_times() -> Option<Vec<CpuTime>> {
-    Some(KernelStats::current().ok()?.cpu_time)
-}
-
 fn members(set: &CpuSet) -> impl Iterator<Item = usize> {
     (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core))
 }
@@ -105,8 +102,8 @@ struct Spell {
 
 impl Spell {
     fn between(
-        before: &[CpuTime],
-        after: &[CpuTime],
+        before: &CoreTimes,
+        after: &CoreTimes,
         allowed: &CpuSet,
         own: f64,
         span: Duration,
@@ -114,7 +111,7 @@ impl Spell {
         let ticks = span.as_secs_f64() * procfs::ticks_per_second() as f64;
         let mut spell = Self { others: -own, idle: 0.0, spare: Vec::new() };
         for core in members(allowed) {
-            let (before, after) = (before.get(core)?, after.get(core)?);
+            let (before, after) = (before.get(&core)?, after.get(&core)?);
             let share =
                 |of: fn(&CpuTime) -> u64| of(after).saturating_sub(of(before)) as f64 / ticks;
             let (idle, low) = (share(|it| it.idle + it.iowait.unwrap_or(0)), share(|it| it.nice));

@@ -1,15 +1,13 @@
 //! Tells a node that is starved or paused from one that is only busy.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
-use procfs::process::Process;
-use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use shardroot_replication::Cores;
 use tokio::time::Instant;
 
 use super::power::Power;
+use crate::placement::machine::{Quotas, allowed, core_times};
 
 /// How much of the past the process's own work is judged by. A pause is within one such spell.
 const SPELL: Duration = Duration::from_millis(20);
@@ -39,8 +37,10 @@ struct Totals {
     stolen: f64,
     /// Programs at a low priority give way, so theirs counts too.
     spare: f64,
-    /// How often its control group has used up its quota.
+    /// How often its control groups have used up their quotas.
     throttled: u64,
+    /// How many whole cores those leave it now.
+    usable: usize,
 }
 
 /// How the cores fared in the last long spell.
@@ -64,7 +64,7 @@ impl CoreWatch {
             if let Some((began, then, before)) = self.long_spell.replace((now, used, totals)) {
                 self.room = Room::of(before, totals, used - then, now - began);
                 let (wanted, stolen) = (totals.taken - before.taken, totals.stolen - before.stolen);
-                self.cores.power = self.power.measure(wanted, stolen);
+                self.cores.power = self.power.measure(wanted, stolen, totals.usable);
             }
         }
         let own = self.spell.replace((now, used));
@@ -97,25 +97,17 @@ impl Room {
 
 impl Totals {
     fn read() -> Option<Self> {
-        let allowed = crate::placement::allowed()?;
-        let all = KernelStats::current().ok()?.cpu_time.into_iter().enumerate();
+        let (allowed, quotas) = (allowed()?, Quotas::find());
         let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
-        let mut totals = Self { throttled: times_throttled().unwrap_or(0), ..Self::default() };
-        for (_, core) in all.filter(|&(at, _)| allowed.is_set(at)) {
+        let (throttled, usable) = (quotas.times_throttled(), quotas.usable(&allowed) as usize);
+        let mut totals = Self { throttled, usable: usable.max(1), ..Self::default() };
+        for core in core_times(&allowed)?.values() {
             totals.taken += seconds(core.user + core.system + core.steal.unwrap_or(0));
             totals.stolen += seconds(core.steal.unwrap_or(0));
             totals.spare += seconds(core.idle + core.nice + core.iowait.unwrap_or(0));
         }
         Some(totals)
     }
-}
-
-fn times_throttled() -> Option<u64> {
-    let groups = Process::myself().ok()?.cgroups().ok()?.0;
-    let own = groups.iter().find(|group| group.hierarchy == 0)?.pathname.trim_start_matches('/');
-    let path = PathBuf::from_iter(["/sys/fs/cgroup", own, "cpu.stat"]);
-    let counts = std::fs::read_to_string(path).ok()?;
-    counts.lines().find_map(|line| line.strip_prefix("nr_throttled ")?.parse().ok())
 }
 
 #[cfg(test)]
@@ -125,7 +117,7 @@ mod tests {
     /// After a second on one core, in which the process used `own` of it and other programs `others`.
     fn cores_after(own: f64, others: f64, throttled: u64) -> Cores {
         let totals =
-            Totals { taken: own + others, stolen: 0.0, spare: 1.0 - own - others, throttled };
+            Totals { taken: own + others, spare: 1.0 - own - others, throttled, ..<_>::default() };
         let (used, span) = (Duration::from_secs_f64(own), Duration::from_secs(1));
         Room::of(Totals::default(), totals, used, span).cores(own)
     }

@@ -5,8 +5,6 @@
 
 use std::collections::VecDeque;
 use std::hint::black_box;
-use std::num::NonZeroUsize;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -20,9 +18,6 @@ const FADE: f64 = 0.9;
 /// Fewer spells than this say nothing.
 const LEAST_SPELLS: usize = 5;
 
-static CORES: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
-
 #[derive(Default)]
 pub struct Power {
     /// What the test piece took in the last spells.
@@ -34,8 +29,8 @@ pub struct Power {
 
 impl Power {
     /// Takes note of one spell, and gives [`Cores::power`](shardroot_replication::Cores::power).
-    pub fn measure(&mut self, wanted: f64, stolen: f64) -> u32 {
-        self.add(wanted, stolen, time_the_piece(), *CORES)
+    pub fn measure(&mut self, wanted: f64, stolen: f64, cores: usize) -> u32 {
+        self.add(wanted, stolen, time_the_piece(), cores)
     }
 
     fn add(&mut self, wanted: f64, stolen: f64, took: Duration, cores: usize) -> u32 {
