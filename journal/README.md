@@ -51,6 +51,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [latest-pages](reads/latest-pages.md) | Why reads waited 75 ms, and pages that follow the log |
 | [read-heavy-loads](reads/read-heavy-loads.md) | Where the time goes under `history`, `edits` and the bursts; barriers that ride on acknowledgements; sifting a lane's keys |
 | [callers-threads](reads/callers-threads.md) | Threads for callers apart from Raft's, and followers that are swamped |
+| [turns-of-a-thread](reads/turns-of-a-thread.md) | What a node does for a thousand callers' lone requests, above the transport |
 | [beyond-memory](reads/beyond-memory.md) | Reads and commits with far more data than memory |
 | [reads-beside-commits](reads/reads-beside-commits.md) | Read threads, and which copy answers a read |
 | [feeds](reads/feeds.md) | Reading history once for thousands of feeds |

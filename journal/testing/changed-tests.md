@@ -293,3 +293,6 @@ Nobody else has read these two. TypeScript's test of timers first puts the key t
 `stuck/full-lone-node-erases-nothing-after-a-restart` dumps a second time after the error of bug 1929, and after no other. Its earlier form is that bug's test.
 
 The tester of the last fixes read those under "Yet to be read", and found them as strict. It found two gaps under "With level 6". The control simulation's upgrade now tries no hold or erasure beside an old node, where it could expect them to work. And `wrong/snapshots-from-before-the-upgrade-go-unnoticed` no longer has a disk of 0.5.0.
+
+Barriers are now asked for by a thread's rounds, so a test can no longer tell streams apart by the task that asks. `a_read_does_not_wait_for_the_barrier_before_its_own` sends its three reads on one stream of its own, where it counted the client's.
+`reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits` waits for a new barrier, where it waited for a new task. Nobody else has read these.

@@ -6,19 +6,35 @@
 //! threads share no runtime: tokio wakes an idle worker for each task that a busy one makes ready,
 //! which adds a third to their CPU. See journal/reads/callers-threads.md.
 
+mod pace;
+mod wakes;
+
+use std::cell::Cell;
 use std::os::fd::AsFd;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
 use shardroot_store::env::{Urgency, cores};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+pub(crate) use pace::Arrivals;
+use wakes::Bell;
+pub(crate) use wakes::{Sleeper, seldom};
+
 /// The most threads for callers. Each has three descriptors, so a low limit on those allows fewer.
 const MOST_DESKS: usize = 8;
 const CONNECTIONS_PER_DESK: usize = 64;
+/// Desks for half of the cores take connections until each has this many. A few callers gather their
+/// own requests, so more threads would only wake more often, and take cores from commits.
+const FEW_CONNECTIONS: usize = 32;
 const DESK: &str = "callers";
+
+/// One more than any [`desk_number`].
+pub(crate) const DESK_NUMBERS: usize = MOST_DESKS + 1;
+
+thread_local!(static NUMBER: Cell<usize> = const { Cell::new(0) });
 
 /// A runtime sized for a node, whose store and whose callers have threads of their own.
 pub fn runtime() -> io::Result<Runtime> {
@@ -47,27 +63,34 @@ fn build(name: &'static str, workers: usize) -> io::Result<Runtime> {
 
 /// Its tasks run in the order that they were woken. A runtime with workers runs the last one first,
 /// and so writes each single call's answer to the socket by itself.
-fn start_desk() -> io::Result<Handle> {
+fn start_desk(number: usize) -> io::Result<Desk> {
     let runtime = Builder::new_current_thread()
         .thread_name("callers-wait")
         .on_thread_start(|| Urgency::Usual.apply())
+        .on_thread_park(pace::end_turn)
+        .on_thread_unpark(pace::begin_turn)
         .enable_all()
         .build()?;
-    let handle = runtime.handle().clone();
+    let (handle, bell) = (runtime.handle().clone(), Arc::<Bell>::default());
+    let own = bell.clone();
     thread::Builder::new().name(DESK.into()).spawn(move || {
         Urgency::Prompt.apply();
-        runtime.block_on(std::future::pending::<()>());
+        NUMBER.set(number);
+        runtime.block_on(own.answer());
     })?;
-    Ok(handle)
+    Ok(Desk { runtime: handle, connections: 0.into(), bell })
 }
+
+static DESKS: OnceLock<Vec<Desk>> = OnceLock::new();
 
 /// A thread for callers' connections.
 struct Desk {
     runtime: Handle,
     connections: AtomicUsize,
+    bell: Arc<Bell>,
 }
 
-/// One for every two cores. A node asks as it starts, since the system may refuse threads later.
+/// One for each core, if there are several. A node asks as it starts, since the system may refuse threads later.
 /// Without any, its own runtime serves callers too.
 pub(crate) struct Desks(&'static [Desk]);
 
@@ -76,18 +99,17 @@ pub(crate) struct Place(&'static Desk);
 
 impl Desks {
     pub fn start() -> Self {
-        static DESKS: OnceLock<Vec<Desk>> = OnceLock::new();
         Self(DESKS.get_or_init(|| {
             let most =
                 (shardroot_store::connection_limit() / CONNECTIONS_PER_DESK).clamp(1, MOST_DESKS);
-            let runtimes = (0..most.min(cores() / 2)).map_while(|_| start_desk().ok());
-            runtimes.map(|runtime| Desk { runtime, connections: 0.into() }).collect()
+            let count = if cores() > 1 { most.min(cores()) } else { 0 };
+            (1..=count).map_while(|number| start_desk(number).ok()).collect()
         }))
     }
 
-    /// At the one with the fewest connections.
     pub fn take_place(&self) -> Option<Place> {
-        let desk = self.0.iter().min_by_key(|desk| desk.connections.load(Relaxed))?;
+        let connections = Vec::from_iter(self.0.iter().map(|it| it.connections.load(Relaxed)));
+        let desk = &self.0[choose(&connections, cores() / 2)?];
         desk.connections.fetch_add(1, Relaxed);
         Some(Place(desk))
     }
@@ -105,10 +127,21 @@ impl Drop for Place {
     }
 }
 
+/// The desk with the fewest `connections`, among the `first` unless those have more than a few.
+fn choose(connections: &[usize], first: usize) -> Option<usize> {
+    let emptiest = |among| (0..connections.len()).take(among).min_by_key(|&at| connections[at]);
+    emptiest(first).filter(|&at| connections[at] < FEW_CONNECTIONS).or(emptiest(usize::MAX))
+}
+
+/// This thread's among the desks, from 1, or 0 if it is none. It finds a thread's own part of what
+/// all would otherwise write to.
+pub(crate) fn desk_number() -> usize {
+    NUMBER.get()
+}
+
 /// Whether this thread is a desk, and so does nothing for replication.
 pub(crate) fn is_desk() -> bool {
-    thread_local!(static IS_DESK: bool = thread::current().name() == Some(DESK));
-    IS_DESK.with(|it| *it)
+    desk_number() > 0
 }
 
 /// Has `runtime` watch `socket`. Otherwise each of its events would first wake the thread that did
@@ -125,6 +158,19 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[test]
+    fn a_few_callers_get_half_of_the_desks_and_a_crowd_gets_all() {
+        let seated = |callers| {
+            let mut connections = [0; 4];
+            for _ in 0..callers {
+                connections[choose(&connections, 2).unwrap()] += 1;
+            }
+            connections
+        };
+        assert_eq!([seated(9), seated(1000)], [[5, 4, 0, 0], [250; 4]]);
+        assert_eq!(choose(&[], 0), None);
+    }
 
     #[test]
     fn a_socket_that_has_moved_needs_nothing_of_its_first_runtime() {

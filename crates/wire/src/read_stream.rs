@@ -62,6 +62,13 @@ impl EncodedQueries {
         self.fields.len()
     }
 
+    /// Each of those that are left, by itself.
+    pub fn singly(&self) -> impl Iterator<Item = Self> + use<> {
+        let mut each = Vec::with_capacity(self.count);
+        split_read_batch(&self.fields, 1, &mut each).expect("these fields were split before");
+        each.into_iter().filter(|it| it.count > 0)
+    }
+
     /// Decodes the next query over `query`, whose allocation is used again. False at the end.
     pub fn next_into(&mut self, query: &mut pb::Query) -> Result<bool, Status> {
         if let Some(len) = usual::decode(&self.fields, query) {
@@ -332,6 +339,9 @@ mod tests {
         assert_eq!(split_read_batch(&batch, 4, &mut groups).unwrap(), header);
         assert!(groups.iter().map(EncodedQueries::count).eq([4, 4, 2]));
         assert_eq!(groups.iter().map(EncodedQueries::bytes).sum::<usize>(), batch.len());
+
+        assert!(groups.iter().map(|it| it.singly().count()).eq([4, 4, 2]));
+        groups.splice(1..2, groups[1].singly());
 
         let (mut query, mut decoded) = (pb::Query::default(), Vec::new());
         for group in &mut groups {

@@ -6,13 +6,13 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use shardroot_store::{Cause, CommitError, Outcome, Passage, Stats};
 use shardroot_wire::pb::{self, Role};
 use tokio::time::timeout;
 
 use super::Stages;
+use super::histogram::Histogram;
 use crate::cluster::map;
 use crate::service::READ_STAGES;
 use crate::service::{Service, commit_clock};
@@ -67,10 +67,10 @@ impl Metrics {
             feed_commits_read: Counter::default(),
             expiry_lateness: Gauge::default(),
             backups: backups::Report::default(),
-            commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
+            commit_seconds: Histogram::new(Duration::from_micros(625), 2, 15),
             commit_stages: Stages::new("commit", commit_clock::STAGES, slow),
             read_stages: Stages::new("read", READ_STAGES, slow),
-            read_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 15)),
+            read_seconds: Histogram::new(Duration::from_nanos(156_250), 2, 15),
             saved: commits.get_or_create_owned(&labels("saved", String::new())),
             commits,
         }

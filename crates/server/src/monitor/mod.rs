@@ -1,5 +1,6 @@
 //! The HTTP port for monitoring: `/metrics`, `/livez`, `/readyz` and `/settledz`.
 
+mod histogram;
 mod metrics;
 mod stages;
 

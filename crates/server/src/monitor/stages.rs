@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use super::histogram::Histogram;
 use crate::net::Who;
 
 /// A request that takes this long is logged, unless the node is told otherwise.
@@ -48,7 +48,7 @@ pub(crate) struct Culprit<'a> {
 
 impl<const N: usize> Stages<N> {
     pub fn new(kind: &'static str, names: [&'static str; N], slow: Duration) -> Self {
-        let histogram: fn() -> _ = || Histogram::new(exponential_buckets(0.000_062_5, 4.0, 9));
+        let histogram: fn() -> _ = || Histogram::new(Duration::from_nanos(62_500), 4, 9);
         let family = Family::new_with_constructor(histogram);
         let histograms = names.map(|name| family.get_or_create_owned(&[("stage", name)]));
         Self { kind, names, family, histograms, slow, unlogged: Mutex::default() }
@@ -65,7 +65,7 @@ impl<const N: usize> Stages<N> {
 
     /// Counts a request that `took` so long in each stage. `culprit` is asked only for a line.
     pub fn note<'a>(&self, took: [Duration; N], culprit: impl FnOnce() -> Culprit<'a>) {
-        self.histograms.iter().zip(took).for_each(|(of, took)| of.observe(took.as_secs_f64()));
+        self.histograms.iter().zip(took).for_each(|(of, took)| of.observe(took));
         let total = took.iter().sum();
         if total >= self.slow
             && let Some(others) = self.take_turn(total, Instant::now())

@@ -234,8 +234,9 @@ impl Front {
                 let share = caller.share(&self.service.shares, request.headers());
                 let stream = self.service.tasks.open(&caller.who, Task::of(request.headers()));
                 let batches = counted(request, |it| Asked::CommitBatch(it));
-                let replies =
+                let (pump, replies) =
                     self.service.commit_stream(batches, stream, caller.who.clone(), share);
+                tokio::spawn(pump);
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);
@@ -244,7 +245,9 @@ impl Front {
             "/shardroot.v1.Store/ReadStream" => {
                 let origin = self.service.reader(caller.origin(request.headers()));
                 let batches = counted(request, |it| Asked::ReadBatch(it));
-                streams::respond(self.service.read_stream(batches, origin, caller.who.clone()))
+                let (pump, replies) = self.service.read_stream(batches, origin, caller.who.clone());
+                tokio::spawn(pump);
+                streams::respond(replies)
             }
             "/shardroot.v1.Store/Watch" => {
                 let service = self.service.clone();

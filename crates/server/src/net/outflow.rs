@@ -78,6 +78,12 @@ impl Allowance {
         }
     }
 
+    /// `None` if the stream or the share is full.
+    pub fn try_take_small(&self, memory: &Memory, bytes: usize) -> Option<Room> {
+        let own = self.left.clone().try_acquire_many_owned(bytes.min(self.size) as u32).ok()?;
+        Some((own, memory.try_charge(Use::Readers, bytes as u64)?))
+    }
+
     pub fn try_take_large(&self, memory: &Memory, bytes: usize) -> Option<Room> {
         let own = self.left.clone().try_acquire_many_owned(bytes.min(self.size) as u32).ok()?;
         Some((own, try_charge_large(memory, bytes)?))

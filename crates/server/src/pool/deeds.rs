@@ -63,7 +63,7 @@ pub(crate) struct Placer<'a>(Option<(Arc<View>, Store)>, &'a dyn Replica, Option
 pub(crate) struct Aimer<'a> {
     deeds: &'a Deeds,
     store: &'a Store,
-    staleness: Option<Duration>,
+    pub staleness: Option<Duration>,
     view: Option<Arc<View>>,
     pub handles: Vec<Store>,
     /// The deeds of those that are not one group's alone, each with its handle's number.

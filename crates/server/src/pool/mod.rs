@@ -52,7 +52,7 @@ use shardroot_groups::Host;
 use tokio::sync::{SetOnce, watch};
 
 pub(crate) use controller::control;
-pub(crate) use deeds::{Deeds, check_plain};
+pub(crate) use deeds::{Aimer, Deeds, check_plain};
 pub(crate) use drain::{deadline, under};
 pub(crate) use feed::Form;
 pub(crate) use keeper::{keep, led};

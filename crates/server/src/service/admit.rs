@@ -14,42 +14,54 @@ use super::Service;
 use crate::Standing;
 use crate::cluster::map::{self, CATALOGUE};
 use crate::hang;
-use crate::replica::Barrier;
 
 /// How long one read barrier vouches for the node.
 const KEPT_UP_FOR: Duration = Duration::from_secs(1);
 /// How often a read that may be stale looks whether the store has become current enough.
-const STALE_POLL: Duration = Duration::from_millis(2);
+pub(super) const STALE_POLL: Duration = Duration::from_millis(2);
 
 /// A stalled node still serves the reads that return within this.
 const LONG_READ: Duration = Duration::from_secs(2);
 /// A compaction loads the disk itself, so its caller sits out a stall of this long.
 const HUNG_COMPACTION: Duration = Duration::from_secs(25);
 
+const SERVING: [Role; 3] = [Role::Leader, Role::Follower, Role::Standby];
+
+/// How the node stood at one moment. It judges any number of requests that had come by then.
+pub(super) struct Scene {
+    standing: Standing,
+    /// It is held to the epoch that it had then.
+    store: Option<(Store, Info)>,
+}
+
 impl Service {
     /// The replica's standing, which is down once the node is stopping or has lost its directory.
     pub fn standing(&self) -> Standing {
-        let mut standing = self.replica.standing();
+        self.scene().standing
+    }
+
+    pub(super) fn scene(&self) -> Scene {
+        let (mut standing, store) = (self.replica.standing(), self.replica.store());
         if self.stopping.is_cancelled() {
             (standing.role, standing.detail) = (Role::Down, Some("it is stopping".into()));
         } else {
-            standing.check_directory(self.replica.store().as_ref());
+            standing.check_directory(store.as_ref());
         }
-        standing
+        let store = store.map(|store| {
+            let info = store.info();
+            (store.in_epoch(info.epoch), info)
+        });
+        Scene { standing, store }
     }
 
     /// The store, if this node can answer requests, and if it is the one that the caller means.
     pub fn serving(&self, header: &pb::Header) -> Result<Store, Status> {
-        self.admit(header, &[Role::Leader, Role::Follower, Role::Standby])
+        self.scene().admit(header, &SERVING).cloned()
     }
 
-    /// The same for a stream, which a standby takes only from a caller that has asked for one. Any other
-    /// would stay for good where each answer has to cross between the regions.
+    /// The same for a stream.
     pub(crate) fn streaming(&self, header: &pb::Header) -> Result<Store, Status> {
-        match header.max_stale_micros.is_some() || header.relayed {
-            true => self.serving(header),
-            false => self.admit(header, &[Role::Leader, Role::Follower]),
-        }
+        self.scene().admit_stream(header).cloned()
     }
 
     /// Fails unless this node has lately shown that it can answer reads. A role does not show that:
@@ -117,58 +129,24 @@ impl Service {
 
     /// The store, once it shows everything that was saved before this call.
     pub(crate) async fn for_reads(&self, header: &pb::Header) -> Result<Store, Status> {
-        self.after_barrier(header, None).await
-    }
-
-    /// The same, for reads that may have `joined` a barrier since they came.
-    pub(super) async fn after_barrier(
-        &self,
-        header: &pb::Header,
-        joined: Option<Barrier>,
-    ) -> Result<Store, Status> {
-        self.serving(header)?;
-        if header.partition.is_none() && self.replica.standing().partition == CATALOGUE {
-            return Err(Status::failed_precondition(
-                "this node is part of the catalogue, which holds no caller's keys: look up the \
-                 partition's nodes in the map",
-            ));
-        }
-        let barrier = match joined {
-            Some(barrier) => barrier.await,
-            None => {
-                let replica = self.replica.clone();
-                self.barriers.join(async move { replica.read_barrier().await }).await
-            }
-        };
-        barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
+        self.scene().admit_reads(header)?;
+        let replica = self.replica.clone();
+        let passed = self.barriers.join(async move { replica.read_barrier().await }).await;
         // The store may have been replaced meanwhile.
-        let store = self.serving(header)?;
-        let (seq, seen) = (store.head().seq, header.seen_seq);
-        if !has_all_seen(&store, header) {
-            let mut status = Status::failed_precondition(format!(
-                "this store is at seq {seq}, but lacks what the caller has seen up to {seen}: it was rolled back \
-                 and has lost saved commits; bring back the newer disk, or restore a backup, \
-                 then make a new client"
-            ));
-            let cause = MetadataValue::from_static(trailers::ROLLED_BACK);
-            status.metadata_mut().insert(trailers::CAUSE, cause);
-            return Err(status);
-        }
+        let store = self.scene().after_barrier(header, &passed)?.clone();
         self.with_deeds(store).await
     }
 
     /// As [`for_reads`](Self::for_reads), but with no barrier if the store is as current as the caller
     /// asks. So only a barrier ever finds that the store lacks what the caller has seen.
     pub(crate) async fn for_stale_reads(&self, header: &pb::Header) -> Result<Store, Status> {
-        let most = header.max_stale_micros.map(Duration::from_micros);
-        let Some(most) = most.filter(|_| self.replica.standing().partition != CATALOGUE) else {
+        if header.max_stale_micros.is_none() {
             return self.for_reads(header).await;
-        };
+        }
         let is_current = async {
             loop {
-                // In this order: a store that has been replaced meanwhile is closed, and answers nothing.
-                let (store, staleness) = (self.serving(header)?, self.replica.staleness());
-                if staleness.is_some_and(|it| it <= most) && has_all_seen(&store, header) {
+                let current = self.scene().current(header, self.replica.staleness())?.cloned();
+                if let Some(store) = current {
                     return self.with_deeds(store).await;
                 }
                 sleep(STALE_POLL).await;
@@ -187,7 +165,7 @@ impl Service {
 
     /// The store, if this node takes commits.
     pub(crate) async fn for_commits(&self, header: &pb::Header) -> Result<Store, Status> {
-        let store = self.admit(header, &[Role::Leader])?;
+        let store = self.scene().admit(header, &[Role::Leader])?.clone();
         if let Some(why) = self.replica.bar_to_commits() {
             return Err(Status::unavailable(why));
         }
@@ -198,7 +176,7 @@ impl Service {
         self.with_deeds(store).await
     }
 
-    async fn with_deeds(&self, store: Store) -> Result<Store, Status> {
+    pub(super) async fn with_deeds(&self, store: Store) -> Result<Store, Status> {
         if store.info().is_pooled() {
             Box::pin(self.await_vouching()).await?;
             Box::pin(self.deeds.refresh(&store, self.replica.standing().partition)).await?;
@@ -207,22 +185,98 @@ impl Service {
     }
 
     /// Adds the leader's address to a failure, if another node leads.
-    pub(crate) fn redirect(&self, mut status: Status) -> Status {
-        let Standing { leader, addr, .. } = self.replica.standing();
-        if let Some(Ok(leader)) = leader.filter(|leader| *leader != addr).map(|to| to.parse()) {
-            status.metadata_mut().insert(trailers::LEADER, leader);
-        }
-        status
+    pub(crate) fn redirect(&self, status: Status) -> Status {
+        redirect(&self.replica.standing(), status)
+    }
+}
+
+fn redirect(Standing { leader, addr, .. }: &Standing, mut status: Status) -> Status {
+    if let Some(Ok(leader)) = leader.as_ref().filter(|leader| *leader != addr).map(|to| to.parse())
+    {
+        status.metadata_mut().insert(trailers::LEADER, leader);
+    }
+    status
+}
+
+impl Scene {
+    /// The store that it gives to any request that it admits.
+    pub fn store(&self) -> Option<&Store> {
+        self.store.as_ref().map(|(store, _)| store)
     }
 
-    fn admit(&self, header: &pb::Header, roles: &[Role]) -> Result<Store, Status> {
+    /// A standby takes a stream only from a caller that has asked for one. Any other would stay for
+    /// good where each answer has to cross between the regions.
+    fn admit_stream(&self, header: &pb::Header) -> Result<&Store, Status> {
+        match header.max_stale_micros.is_some() || header.relayed {
+            true => self.admit(header, &SERVING),
+            false => self.admit(header, &[Role::Leader, Role::Follower]),
+        }
+    }
+
+    /// Fails if reads need not wait for a barrier, since they would be refused behind it.
+    fn admit_reads(&self, header: &pb::Header) -> Result<(), Status> {
+        self.admit(header, &SERVING)?;
+        if header.partition.is_none() && self.standing.partition == CATALOGUE {
+            return Err(Status::failed_precondition(
+                "this node is part of the catalogue, which holds no caller's keys: look up the \
+                 partition's nodes in the map",
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn admit_streamed_reads(&self, header: &pb::Header) -> Result<(), Status> {
+        if self.standing.standbys > 0 {
+            self.admit_stream(header)?;
+        }
+        self.admit_reads(header)
+    }
+
+    /// The store, if reads with `header` need no barrier. Learn its `staleness` after the scene: a
+    /// store that has been replaced meanwhile is closed, and answers nothing.
+    pub fn current(
+        &self,
+        header: &pb::Header,
+        staleness: Option<Duration>,
+    ) -> Result<Option<&Store>, Status> {
+        let (store, most) = (self.admit(header, &SERVING)?, header.max_stale_micros);
+        let is_fresh =
+            staleness.zip(most).is_some_and(|(it, most)| it <= Duration::from_micros(most));
+        let is_current =
+            is_fresh && self.standing.partition != CATALOGUE && has_all_seen(store, header);
+        Ok(is_current.then_some(store))
+    }
+
+    /// The store for reads whose barrier had ended as `passed` before this scene.
+    pub fn after_barrier(
+        &self,
+        header: &pb::Header,
+        passed: &Result<(), String>,
+    ) -> Result<&Store, Status> {
+        passed.as_ref().map_err(|why| redirect(&self.standing, Status::unavailable(why)))?;
+        let store = self.admit(header, &SERVING)?;
+        if !has_all_seen(store, header) {
+            let (seq, seen) = (store.head().seq, header.seen_seq);
+            let mut status = Status::failed_precondition(format!(
+                "this store is at seq {seq}, but lacks what the caller has seen up to {seen}: it was rolled back \
+                 and has lost saved commits; bring back the newer disk, or restore a backup, \
+                 then make a new client"
+            ));
+            let cause = MetadataValue::from_static(trailers::ROLLED_BACK);
+            status.metadata_mut().insert(trailers::CAUSE, cause);
+            return Err(status);
+        }
+        Ok(store)
+    }
+
+    fn admit(&self, header: &pb::Header, roles: &[Role]) -> Result<&Store, Status> {
         check_version(header.version)?;
         if header.group.is_some() {
             return Err(Status::invalid_argument("this call takes no group in its header"));
         }
-        let standing = self.standing();
-        let Some(store) = self.replica.store().filter(|_| roles.contains(&standing.role)) else {
-            return Err(self.redirect(Status::unavailable(excuse(&standing))));
+        let Self { standing, store } = self;
+        let Some((store, info)) = store.as_ref().filter(|_| roles.contains(&standing.role)) else {
+            return Err(redirect(standing, Status::unavailable(excuse(standing))));
         };
         if let Some(meant) = header.partition.filter(|&meant| meant != standing.partition) {
             return Err(Status::failed_precondition(format!(
@@ -241,17 +295,17 @@ impl Service {
                 map::name(standing.partition)
             )));
         }
-        let (info, pb::Header { store_id, epoch, .. }) = (store.info(), header);
-        if !store_id.is_empty() && (store_id, *epoch) != (&id_text(&info), info.epoch) {
+        let pb::Header { store_id, epoch, .. } = header;
+        if !store_id.is_empty() && (store_id.as_bytes(), *epoch) != (&id_digits(info), info.epoch) {
             return Err(Status::failed_precondition(format!(
                 "this node holds store {} at epoch {}, not {store_id} at epoch {epoch}: it was \
                  restored or replaced, or forced to recover; check the address, then make \
                  a new client",
-                id_text(&info),
+                id_text(info),
                 info.epoch
             )));
         }
-        Ok(store.in_epoch(info.epoch))
+        Ok(store)
     }
 }
 
@@ -268,7 +322,11 @@ pub(crate) fn reached(store: &Store) -> pb::Waypoint {
 
 /// A store's id as the protocol carries it.
 pub(super) fn id_text(info: &Info) -> String {
-    format!("{:032x}", info.id)
+    id_digits(info).map(char::from).iter().collect()
+}
+
+fn id_digits(info: &Info) -> [u8; 32] {
+    std::array::from_fn(|at| b"0123456789abcdef"[(info.id >> (124 - 4 * at)) as usize & 15])
 }
 
 fn excuse(standing: &Standing) -> String {

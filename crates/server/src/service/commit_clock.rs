@@ -73,7 +73,7 @@ impl CommitClock {
     /// All are answered.
     pub fn stop(&mut self, metrics: &Metrics) {
         let (total, (Passage(batch), index)) = (self.came.elapsed(), *self.last.get_mut());
-        metrics.commit_seconds.observe(total.as_secs_f64());
+        metrics.commit_seconds.observe(total);
         let queue = total.saturating_sub(self.turn + batch.iter().sum::<Duration>());
         let [order, write, record, sync, agree] = batch;
         metrics.commit_stages.note([self.turn, queue, order, write, record, sync, agree], || {

@@ -26,6 +26,7 @@ use super::queue;
 use super::{Service, stopped};
 use crate::net::{Carried, Requests, Who};
 use crate::pool::Posted;
+use crate::runtimes::{Arrivals, seldom};
 use crate::shares::{Pass, Share, Usher};
 
 /// How long a lone commit waits for its turn. A short stall of the store must refuse nothing.
@@ -169,6 +170,8 @@ impl Service {
         if follows { outcome.map_err(unknown_if_moved) } else { outcome }
     }
 
+    /// What reads `batches`, which the caller must run, and their replies.
+    ///
     /// A commit that names its group's tenure asks about that tenure alone, so it is *refused* as moved
     /// whatever became of it elsewhere. The project's clients follow a group only on that answer.
     pub fn commit_stream(
@@ -177,19 +180,25 @@ impl Service {
         stream: Unbound,
         who: Who,
         share: Share,
-    ) -> Replies {
+    ) -> (impl Future<Output = ()> + use<>, Replies) {
         let (outbox, replies) = Outbox::new(self.clone());
         let service = self.clone();
-        tokio::spawn(async move {
+        let pump = async move {
+            let cut_short = async {
+                tokio::select! {
+                    biased;
+                    () = outbox.halted() => Status::unavailable("a commit is undecided: resend"),
+                    () = service.stopping.cancelled() => stopped(),
+                }
+            };
             let end = tokio::select! {
                 biased;
-                () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
-                () = service.stopping.cancelled() => Err(stopped()),
+                why = seldom(cut_short) => Err(why),
                 end = service.pump(batches, stream, &who, &share, &outbox) => end,
             };
             outbox.end(end.map_err(|status| service.redirect(status)));
-        });
-        replies
+        };
+        (pump, replies)
     }
 
     /// Submits a stream's commits in order. It pushes back by not reading.
@@ -203,7 +212,8 @@ impl Service {
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
         let (mut unbound, mut bound) = (Some(unbound), None);
-        let (mut usher, mut turn) = (Usher::new(share.clone()), 0);
+        let (mut usher, mut arrivals, mut turn) =
+            (Usher::new(share.clone()), Arrivals::default(), 0);
         while let Some(message) = batches.try_next().await? {
             let (bytes, mut batch) = (message.len(), ReceivedBatch::split(message)?);
             let store = self.for_commits(batch.head.header.get_or_insert_default()).await;
@@ -221,6 +231,7 @@ impl Service {
             let meant = batch.head.header.as_ref().and_then(|header| header.partition);
             let (count, parts) = (batch.count(), batch.parts);
             let (at, cost) = (Instant::now(), queue::cost(bytes, count, parts - count));
+            arrivals.note(at);
             let room = store.memory().limit(Use::Commits);
             let pass = match store.info().is_pooled() {
                 true => usher.admit((cost, room), batch.senders(), batch.head.waits).await,

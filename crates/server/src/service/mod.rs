@@ -2,6 +2,7 @@
 
 mod admit;
 mod answerer;
+mod at_hand;
 mod barriers;
 pub(crate) mod commit_clock;
 mod commits;
@@ -43,6 +44,7 @@ use tonic::service::{Routes, RoutesBuilder};
 use tonic_health::pb::health_server::HealthServer;
 
 use crate::monitor::Metrics;
+use crate::runtimes::seldom;
 use crate::shares::Shares;
 use crate::top::Top;
 use crate::{Peers, Replica};
@@ -72,6 +74,7 @@ pub(crate) struct Service {
     /// When the last barrier of [`keeps_up`](Self::keeps_up) that passed was asked for.
     kept_up: Mutex<Option<Instant>>,
     barriers: barriers::Barriers,
+    gatherers: read_batches::Gatherers,
     history: History,
     mirror: locate::Mirror,
     read_threads: read_threads::ReadThreads,
@@ -102,6 +105,7 @@ impl Service {
             stopping: CancellationToken::new(),
             kept_up: Mutex::default(),
             barriers: Default::default(),
+            gatherers: Default::default(),
             history: History::new(),
             mirror: locate::Mirror::default(),
             read_threads: read_threads::ReadThreads::start(memory, &metrics.cold_reads),
@@ -144,38 +148,47 @@ impl Service {
     /// A response stream that `work` fills, until it ends, the caller leaves or the node stops.
     pub fn spawn_stream<T, F>(
         self: &Arc<Self>,
-        work: impl FnOnce(Arc<Self>, Sender<T>) -> F,
+        work: impl FnOnce(Arc<Self>, Sender<T>) -> F + 'static,
     ) -> ReceiverStream<Result<T, Status>>
     where
         T: Send + 'static,
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
-        self.spawn_stream_of(2, work)
+        let (pump, replies) = self.stream_of(2, work);
+        tokio::spawn(pump);
+        replies
     }
 
-    /// The same, with room for so many `unsent` messages.
-    fn spawn_stream_of<T, F>(
+    /// The same, with room for so many `unsent` messages. The caller runs what fills it.
+    fn stream_of<T, F, W>(
         self: &Arc<Self>,
         unsent: usize,
-        work: impl FnOnce(Arc<Self>, Sender<T>) -> F,
-    ) -> ReceiverStream<Result<T, Status>>
+        work: W,
+    ) -> (impl Future<Output = ()> + use<T, F, W>, ReceiverStream<Result<T, Status>>)
     where
         T: Send + 'static,
         F: Future<Output = Result<(), Status>> + Send + 'static,
+        W: FnOnce(Arc<Self>, Sender<T>) -> F,
     {
         let (sender, receiver) = mpsc::channel(unsent);
         let (work, stopping) = (work(self.clone(), sender.clone()), self.stopping.clone());
-        tokio::spawn(async move {
+        let pump = async move {
+            let cut_short = async {
+                tokio::select! {
+                    () = sender.closed() => Ok(()),
+                    () = stopping.cancelled() => Err(stopped()),
+                }
+            };
             let end = tokio::select! {
+                biased;
+                end = seldom(cut_short) => end,
                 end = work => end,
-                () = sender.closed() => Ok(()),
-                () = stopping.cancelled() => Err(stopped()),
             };
             if let Err(status) = end {
                 sender.send(Err(status)).await.ok();
             }
-        });
-        ReceiverStream::new(receiver)
+        };
+        (pump, ReceiverStream::new(receiver))
     }
 }
 

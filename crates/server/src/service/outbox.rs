@@ -5,7 +5,7 @@
 
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
 use futures_util::Stream;
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tonic::Status;
 
 use super::Service;
 use crate::net::{Carried, Label};
+use crate::runtimes::Sleeper;
 
 /// A stream takes no more commits while this many replies wait for its caller to read them.
 const UNREAD_LIMIT: usize = 16_384;
@@ -37,7 +38,7 @@ struct State {
     answered: u64,
     /// Set once it takes no more.
     end: Option<Result<(), Status>>,
-    reader: Option<Waker>,
+    reader: Option<Sleeper>,
 }
 
 /// The response stream. It ends once every commit taken has been answered.
@@ -73,7 +74,7 @@ impl Outbox {
     /// Has the connection take what was pushed.
     pub fn flush(&self) {
         let reader = self.state.lock().reader.take();
-        reader.into_iter().for_each(Waker::wake);
+        reader.into_iter().for_each(Sleeper::wake);
     }
 
     pub fn end(&self, end: Result<(), Status>) {
@@ -104,7 +105,7 @@ impl Stream for Replies {
             {
                 return Poll::Ready(std::mem::replace(end, Ok(())).err().map(Err));
             }
-            state.reader = Some(context.waker().clone());
+            state.reader = Some(Sleeper::new(context));
             return Poll::Pending;
         }
         let outcomes = std::mem::take(&mut state.waiting);

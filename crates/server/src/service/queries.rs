@@ -12,10 +12,11 @@ use shardroot_wire::read_stream::EncodedQueries;
 use tonic::Status;
 
 use super::Service;
-use super::read_batches::Batch;
+use super::read_batches::{Batch, Waited};
 use super::reads::parse;
 use super::replies::Outlet;
 use crate::monitor::Culprit;
+use crate::pool::Aimer;
 
 /// What a batch waits for: other queries and room, the leader's word, a read thread, and its answers.
 pub(crate) const STAGES: [&str; 4] = ["gather", "barrier", "queue", "answer"];
@@ -23,7 +24,7 @@ pub(crate) const STAGES: [&str; 4] = ["gather", "barrier", "queue", "answer"];
 /// Queries that wait so long for a read thread say that the node has too many.
 const SWAMPED: Duration = Duration::from_millis(10);
 /// About how many reads are decoded at a time.
-const TOGETHER: usize = 32;
+pub(super) const TOGETHER: usize = 32;
 
 /// Batches of one stream whose barriers have ended. They keep their room in the stream for as long
 /// as any of their queries is in use.
@@ -32,10 +33,8 @@ pub(super) struct Cleared {
     pub store: Store,
     pub outlet: Arc<Outlet>,
     batches: Vec<Batch>,
-    /// The first of their queries, and how many they have.
-    first: Option<EncodedQueries>,
-    count: usize,
-    /// When the barriers ended, and when a read thread first took any of the queries.
+    waited: Waited,
+    /// When they were handed over, and when a read thread first took any of the queries.
     at: Instant,
     pub taken: OnceLock<Instant>,
 }
@@ -49,8 +48,6 @@ pub(super) struct Queries {
     /// Kept for its allocation.
     query: pb::Query,
     last: Option<Query>,
-    /// Those that were put back.
-    again: IntoIter<Query>,
 }
 
 /// Queries that were decoded together.
@@ -63,7 +60,7 @@ struct Decoded {
 }
 
 /// A query's tag, its part of `reads` unless it is malformed, and which of `handles` it needs.
-type Parsed = (u64, Result<Range<usize>, Status>, Option<usize>);
+pub(super) type Parsed = (u64, Result<Range<usize>, Status>, Option<usize>);
 
 #[derive(Clone)]
 pub(super) struct Query {
@@ -72,22 +69,16 @@ pub(super) struct Query {
 }
 
 impl Cleared {
-    /// Takes the queries out of `batches`, of which there must be some.
+    /// There must be some `batches`.
     pub fn new(
-        (service, outlet): (&Arc<Service>, &Arc<Outlet>),
-        store: Store,
-        mut batches: Vec<Batch>,
-    ) -> (Arc<Self>, Vec<EncodedQueries>) {
-        let groups = Vec::from_iter(batches.iter_mut().flat_map(|batch| batch.groups.drain(..)));
-        let (first, count) = (groups.first().cloned(), groups.iter().map(|it| it.count()).sum());
-        service.metrics.reads.inc_by(count as u64);
-        let (service, outlet, at) = (service.clone(), outlet.clone(), Instant::now());
-        let taken = OnceLock::new();
-        (Arc::new(Self { service, store, outlet, batches, first, count, at, taken }), groups)
-    }
-
-    pub fn count(&self) -> usize {
-        self.count
+        service: &Arc<Service>,
+        store: &Store,
+        batches: Vec<Batch>,
+        waited: Waited,
+    ) -> Arc<Self> {
+        let (service, store, outlet) = (service.clone(), store.clone(), batches[0].outlet.clone());
+        let (at, taken) = (Instant::now(), OnceLock::new());
+        Arc::new(Self { service, store, outlet, batches, waited, at, taken })
     }
 
     /// Whether its queries waited long for a read thread.
@@ -98,31 +89,58 @@ impl Cleared {
 
 impl Drop for Cleared {
     fn drop(&mut self) {
-        let (Batch { since, asked, .. }, now) = (&self.batches[0], Instant::now());
-        let (metrics, taken) = (&self.service.metrics, *self.taken.get().unwrap_or(&self.at));
-        metrics.read_seconds.observe((now - *since).as_secs_f64());
-        let mut first = pb::Query::default();
-        let took = [*asked - *since, self.at - *asked, taken - self.at, now - taken];
-        let (encoded, first) = (&mut self.first, &mut first);
-        metrics.read_stages.note(took, || {
-            encoded.as_mut().map(|it| it.next_into(first));
+        let (taken, now) = (*self.taken.get().unwrap_or(&self.at), Instant::now());
+        for batch in &self.batches {
+            self.service.note_answered(batch, self.waited, taken, now);
+        }
+    }
+}
+
+impl Service {
+    /// Counts a `batch` on whose answers work `began` then.
+    pub(super) fn note_answered(
+        &self,
+        batch: &Batch,
+        waited: Waited,
+        began: Instant,
+        now: Instant,
+    ) {
+        let (Waited { asked, until }, mut first) = (waited, pb::Query::default());
+        self.metrics.read_seconds.observe(now - batch.since);
+        let (took, first) =
+            ([asked - batch.since, until - asked, began - until, now - began], &mut first);
+        self.metrics.read_stages.note(took, || {
+            batch.groups.first().map(|it| it.clone().next_into(first));
             let group = first.group.as_ref().map(|it| &it.name[..it.name.len().min(GROUP_BYTES)]);
-            Culprit { caller: &self.outlet.who, group, count: self.count }
+            Culprit { caller: &batch.outlet.who, group, count: batch.count() }
         });
     }
+}
+
+/// Decodes the next query of `group` over `query`, and appends its placed reads to `reads`.
+pub(super) fn decode_next(
+    group: &mut EncodedQueries,
+    query: &mut pb::Query,
+    aimer: &mut Aimer<'_>,
+    reads: &mut Vec<Read>,
+) -> Result<Option<Parsed>, Status> {
+    if !group.next_into(query)? {
+        return Ok(None);
+    }
+    let parsed = parse(query.reads.drain(..), reads);
+    let (group, mut handle) = (query.group.take().map(Into::into), None);
+    let parsed = parsed.and_then(|at| {
+        handle = aimer.aim(group, &mut reads[at.clone()])?;
+        Ok(at)
+    });
+    Ok(Some((query.tag, parsed, handle)))
 }
 
 impl Queries {
     pub fn new(cleared: Arc<Cleared>, groups: Vec<EncodedQueries>) -> Self {
         let left = groups.iter().map(EncodedQueries::count).sum();
-        let (query, last, again) = Default::default();
-        Self { cleared, left, groups: groups.into_iter(), query, last, again }
-    }
-
-    /// Puts back some of them, once all have been taken.
-    pub fn put_back(&mut self, queries: Vec<Query>) {
-        assert_eq!(self.left, 0);
-        (self.left, self.again) = (queries.len(), queries.into_iter());
+        let (query, last) = Default::default();
+        Self { cleared, left, groups: groups.into_iter(), query, last }
     }
 
     pub fn left(&self) -> usize {
@@ -135,7 +153,6 @@ impl Queries {
             return Ok(None);
         }
         match &mut self.last {
-            last if self.again.len() > 0 => *last = self.again.next(),
             Some(last) if last.at + 1 < last.among.tags.len() => last.at += 1,
             _ => self.last = Some(Query { among: Arc::new(self.decode()?), at: 0 }),
         }
@@ -153,16 +170,9 @@ impl Queries {
         while reads.len().max(tags.len()) < TOGETHER
             && let Some(group) = self.groups.as_mut_slice().first_mut()
         {
-            if group.next_into(&mut self.query)? {
-                let parsed = parse(self.query.reads.drain(..), &mut reads);
-                let (group, mut handle) = (self.query.group.take().map(Into::into), None);
-                let parsed = parsed.and_then(|at| {
-                    handle = aimer.aim(group, &mut reads[at.clone()])?;
-                    Ok(at)
-                });
-                tags.push((self.query.tag, parsed, handle));
-            } else {
-                self.groups.next();
+            match decode_next(group, &mut self.query, &mut aimer, &mut reads)? {
+                Some(query) => tags.push(query),
+                None => drop(self.groups.next()),
             }
         }
         store.prefetch(&reads[..reads.len().min(2 * TOGETHER)]);

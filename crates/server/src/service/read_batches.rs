@@ -1,13 +1,14 @@
-//! Gathers a stream's queries into batches, and waits for each one's barrier.
+//! Gathers the reads of all of a thread's streams into rounds, each of which has one barrier.
 //!
-//! A barrier is a wait for other nodes, so a batch does not wait for the one before to start its own.
+//! A barrier covers what was saved before it was asked for, so a round takes no reads after that. It
+//! is a wait for other nodes, so a round does not wait for the one before to start its own.
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures_util::stream::{BoxStream, try_unfold};
-use futures_util::{FutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use shardroot_store::{Bytes, Seq, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::{EncodedQueries, split_read_batch};
@@ -16,50 +17,64 @@ use tokio::time::sleep;
 use tonic::Status;
 
 use super::Service;
-use crate::net::Requests;
-use crate::replica::Barrier;
+use super::admit::{STALE_POLL, Scene};
+use super::replies::Outlet;
+use crate::runtimes::{DESK_NUMBERS, desk_number};
 
-/// The size at which a stream stops gathering queries for one barrier.
-const BATCH_BYTES: usize = 64 << 10;
-/// The most barriers that a stream waits for at once.
-pub(super) const BARRIERS: usize = 8;
-/// The most that its unanswered batches may take, unless there is only one.
-const HELD_BYTES: usize = 4 * BATCH_BYTES;
+/// The most that a stream's unanswered batches may take, unless there is only one.
+pub(super) const HELD_BYTES: usize = 256 << 10;
 /// The most queries in a group.
 const GROUP_QUERIES: usize = 64;
+/// A thread that waits for this many barriers asks for no more than one in each tick.
+const BARRIERS: usize = 8;
 
 /// From this many reads a second, a node that is also committing counts as busy.
 const BUSY_READS_PER_S: f64 = 16_000.0;
+/// A message of this size is worth a barrier of its own.
+const LARGE: usize = 16 << 10;
 /// The timer's step.
 const TICK: Duration = Duration::from_millis(1);
 
-/// Queries that share a barrier.
+/// The queries of one message.
 pub(super) struct Batch {
+    pub outlet: Arc<Outlet>,
+    header: pb::Header,
     pub groups: Vec<EncodedQueries>,
-    /// When its first query came, and when it asked for its barrier.
     pub since: Instant,
-    pub asked: Instant,
     /// See [`Service::staleness_for`].
     pub staleness: Option<Duration>,
-    /// That barrier, if it is one that was coming anyway.
-    joined: Option<Barrier>,
     _room: OwnedSemaphorePermit,
 }
 
-/// Where a stream's batches come from.
-struct Inlet {
-    messages: Requests<Bytes>,
-    /// A message that could not join the last batch.
-    ahead: Option<Bytes>,
-    room: Arc<Semaphore>,
+/// When a round asked for its barrier, and when some of its batches needed wait no longer.
+#[derive(Clone, Copy)]
+pub(super) struct Waited {
+    pub asked: Instant,
+    pub until: Instant,
+}
+
+/// One for each thread.
+#[derive(Default)]
+pub(super) struct Gatherers([Padded; DESK_NUMBERS]);
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Padded(Mutex<Gatherer>);
+
+#[derive(Default)]
+struct Gatherer {
+    /// Those of the next round, whose task has been spawned if there are any.
+    batches: Vec<Batch>,
+    /// The rounds that wait for their barriers.
+    waiting: usize,
     progress: Option<Progress>,
-    /// Whether a barrier has ever taken less than a [`TICK`].
-    is_near: Arc<AtomicBool>,
-    /// Whether the last batch found a barrier coming.
+    /// Whether a round has ever waited less than a [`TICK`].
+    is_near: bool,
+    /// Whether the last round found a barrier coming.
     has_joined: bool,
 }
 
-/// How far the node had come when a stream last looked.
+/// How far the node had come when a thread last looked.
 #[derive(Clone, Copy)]
 struct Progress {
     at: Instant,
@@ -69,77 +84,134 @@ struct Progress {
     is_busy: bool,
 }
 
-impl Service {
-    /// The batches of `messages`, each with a store that shows all that was saved before it came.
-    pub(super) fn cleared_batches(
-        &self,
-        messages: Requests<Bytes>,
-    ) -> BoxStream<'_, Result<(Store, Batch), Status>> {
-        let room = Arc::new(Semaphore::new(HELD_BYTES));
-        let (ahead, progress, is_near, has_joined) = Default::default();
-        let inlet = Inlet { messages, ahead, room, progress, is_near, has_joined };
-        let barriers = try_unfold(inlet, move |mut inlet| async move {
-            let Some((header, mut batch)) = self.next_batch(&mut inlet).await? else {
-                return Ok(None);
-            };
-            let (began, is_near) = (batch.asked, inlet.is_near.clone());
-            let barrier = async move {
-                if header.max_stale_micros.is_none() && self.replica.standing().standbys > 0 {
-                    self.streaming(&header)?;
-                }
-                let store = match batch.joined.take() {
-                    None => self.for_stale_reads(&header).await?,
-                    joined => self.after_barrier(&header, joined).await?,
-                };
-                batch.staleness = self.staleness_for(&header);
-                is_near.fetch_or(began.elapsed() < TICK, Relaxed);
-                Ok((store, batch))
-            };
-            Ok(Some((barrier, inlet)))
-        });
-        Box::pin(barriers.try_buffered(BARRIERS))
+impl Batch {
+    /// Waits until the stream has `room` for it.
+    pub async fn new(
+        (message, since): (Bytes, Instant),
+        outlet: &Arc<Outlet>,
+        room: &Arc<Semaphore>,
+    ) -> Result<Self, Status> {
+        let mut groups = Vec::with_capacity(1);
+        let header = split_read_batch(&message, GROUP_QUERIES, &mut groups)?;
+        let bytes = (message.len() + size_of::<Self>()).min(HELD_BYTES);
+        let _room =
+            room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed");
+        Ok(Self { outlet: outlet.clone(), header, groups, since, staleness: None, _room })
     }
 
-    /// Takes whatever has come, and waits until there is room for it.
+    pub fn count(&self) -> usize {
+        self.groups.iter().map(EncodedQueries::count).sum()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.groups.iter().map(EncodedQueries::bytes).sum()
+    }
+
+    fn may_be_stale(&self) -> bool {
+        self.header.max_stale_micros.is_some()
+    }
+}
+
+impl Service {
+    /// Has `batch` answered from a store that shows all that was saved before it came.
     ///
     /// A barrier, a change of thread and a reply cost the same for one query as for many, and all
-    /// run on the thread that commits need. A long round trip spaces them out by itself. On a busy
-    /// node with none, it joins a barrier that is coming anyway. Failing that, it first waits for the
-    /// timer's next tick, when all streams wake together.
-    async fn next_batch(&self, inlet: &mut Inlet) -> Result<Option<(pb::Header, Batch)>, Status> {
-        let first = match inlet.ahead.take() {
-            None => inlet.messages.try_next().await?,
-            ahead => ahead,
-        };
-        let Some(first) = first else { return Ok(None) };
-        let (since, mut bytes, mut groups) = (Instant::now(), first.len(), Vec::new());
-        let mut header = split_read_batch(&first, GROUP_QUERIES, &mut groups)?;
-        let progress = *inlet.progress.insert(self.progress(inlet.progress, since));
-        let may_wait = inlet.is_near.load(Relaxed) && progress.is_busy && bytes < BATCH_BYTES / 4;
-        if may_wait && !inlet.has_joined {
+    /// run on threads that commits need. A long round trip spaces them out by itself. On a busy
+    /// node with none, a round joins a barrier that is coming anyway. Failing that, it first waits for
+    /// the timer's next tick.
+    pub(super) fn gather(self: &Arc<Self>, batch: Batch) {
+        let desk = desk_number();
+        let mut gatherer = self.gatherers.0[desk].0.lock();
+        if gatherer.batches.is_empty() {
+            let progress = self.progress(gatherer.progress, batch.since);
+            gatherer.progress = Some(progress);
+            let may_wait = gatherer.is_near && progress.is_busy && batch.bytes() < LARGE;
+            let waits = (may_wait && !gatherer.has_joined) || gatherer.waiting >= BARRIERS;
+            // It runs behind the thread's other tasks that are ready, and so has their reads too.
+            tokio::spawn(self.clone().round(desk, may_wait, waits));
+        }
+        gatherer.batches.push(batch);
+    }
+
+    async fn round(self: Arc<Self>, desk: usize, may_join: bool, waits: bool) {
+        if waits {
             sleep(Duration::from_micros(1)).await;
         }
-        while bytes < BATCH_BYTES
-            && let Some(Some(more)) = inlet.messages.try_next().now_or_never().transpose()?
+        let gatherer = &self.gatherers.0[desk].0;
+        let mut batches = {
+            let mut gatherer = gatherer.lock();
+            gatherer.waiting += 1;
+            let next = Vec::with_capacity(gatherer.batches.len().min(GROUP_QUERIES));
+            std::mem::replace(&mut gatherer.batches, next)
+        };
+        let (asked, mut scene) = (Instant::now(), self.scene());
+        keep(&mut batches, |header| scene.admit_streamed_reads(header));
+        let barrier = async {
+            let joined = may_join.then(|| self.replica.coming_barrier()).flatten();
+            gatherer.lock().has_joined = joined.is_some();
+            match joined {
+                Some(barrier) => barrier.await,
+                None => self.replica.read_barrier().await,
+            }
+        };
+        let mut barrier = pin!(barrier);
+        let passed = loop {
+            let has_stale = batches.iter().any(Batch::may_be_stale);
+            if has_stale {
+                let current = self.take_current(&scene, &mut batches);
+                if let Some(store) = scene.store().filter(|_| !current.is_empty()) {
+                    tokio::spawn(self.clone().answer_cleared(store.clone(), current, asked));
+                }
+            }
+            if batches.is_empty() {
+                break Ok(());
+            }
+            let look_again =
+                async { if has_stale { sleep(STALE_POLL).await } else { pending().await } };
+            tokio::select! {
+                biased;
+                passed = &mut barrier => break passed,
+                () = look_again => scene = self.scene(),
+            }
+        };
         {
-            let before = groups.len();
-            let Some(both) = join(&header, split_read_batch(&more, GROUP_QUERIES, &mut groups)?)
-            else {
-                groups.truncate(before);
-                inlet.ahead = Some(more);
-                break;
-            };
-            (header, bytes) = (both, bytes + more.len());
+            let mut gatherer = gatherer.lock();
+            gatherer.waiting -= 1;
+            gatherer.is_near = gatherer.is_near || asked.elapsed() < TICK;
         }
-        let room = inlet.room.clone().acquire_many_owned(bytes.min(HELD_BYTES) as u32).await;
-        let _room = room.expect("it is never closed");
-        let may_join = may_wait && header.max_stale_micros.is_none();
-        let joined = may_join.then(|| self.replica.coming_barrier()).flatten();
-        inlet.has_joined = joined.is_some();
-        Ok(Some((
-            header,
-            Batch { groups, since, asked: Instant::now(), staleness: None, joined, _room },
-        )))
+        if batches.is_empty() {
+            return;
+        }
+        // The store may have been replaced meanwhile.
+        let scene = self.scene();
+        keep(&mut batches, |header| scene.after_barrier(header, &passed).map(drop));
+        if let Some(store) = scene.store() {
+            self.clone().answer_cleared(store.clone(), batches, asked).await;
+        }
+    }
+
+    /// Takes out those of `batches` for which the store of `scene` is current enough with no barrier.
+    fn take_current(&self, scene: &Scene, batches: &mut Vec<Batch>) -> Vec<Batch> {
+        let staleness = self.replica.staleness();
+        let is_current =
+            |batch: &mut Batch| matches!(scene.current(&batch.header, staleness), Ok(Some(_)));
+        batches.extract_if(.., is_current).collect()
+    }
+
+    async fn answer_cleared(
+        self: Arc<Self>,
+        store: Store,
+        mut batches: Vec<Batch>,
+        asked: Instant,
+    ) {
+        let store = match self.with_deeds(store).await {
+            Ok(store) => store,
+            Err(status) => return keep(&mut batches, |_| Err(status.clone())),
+        };
+        for batch in &mut batches {
+            batch.staleness = self.staleness_for(&batch.header);
+        }
+        self.answer_all(store, batches, Waited { asked, until: Instant::now() }).await;
     }
 
     fn progress(&self, last: Option<Progress>, at: Instant) -> Progress {
@@ -157,48 +229,10 @@ impl Service {
     }
 }
 
-/// A header that asks for all that either does, if there is one.
-fn join(first: &pb::Header, second: pb::Header) -> Option<pb::Header> {
-    // It has no `..`, so that no new field can go unjudged.
-    let pb::Header {
-        version,
-        partition,
-        store_id,
-        epoch,
-        seen_seq,
-        generation,
-        relayed,
-        group,
-        seen,
-        max_stale_micros,
-    } = first;
-    let is_alike = (*version, *partition, *epoch, *generation, *relayed)
-        == (second.version, second.partition, second.epoch, second.generation, second.relayed)
-        && (store_id, group) == (&second.store_id, &second.group)
-        // Only on one line does a later waypoint stand for an earlier one.
-        && seen.zip(second.seen).is_none_or(|(first, second)| first.line == second.line);
-    is_alike.then(|| pb::Header {
-        seen_seq: second.seen_seq.max(*seen_seq),
-        seen: seen.iter().copied().chain(second.seen).max_by_key(|it| it.seq),
-        // `None` allows no staleness, and is the least.
-        max_stale_micros: second.max_stale_micros.min(*max_stale_micros),
-        ..second
-    })
+/// Keeps the `batches` that pass `check`, and ends the streams of the others.
+fn keep(batches: &mut Vec<Batch>, check: impl Fn(&pb::Header) -> Result<(), Status>) {
+    batches.retain(|batch| check(&batch.header).map_err(|why| batch.outlet.fail(why)).is_ok());
 }
 
-#[test]
-fn joined_headers_ask_for_all_that_either_does() {
-    let header = |seen_seq, line, max_stale_micros| {
-        let seen = Some(pb::Waypoint { seq: seen_seq, line });
-        pb::Header { seen_seq, seen, max_stale_micros, ..<_>::default() }
-    };
-    for (first, second, both) in [
-        (header(9, 1, None), header(3, 1, Some(5)), Some(header(9, 1, None))),
-        (header(3, 1, Some(2)), header(9, 1, Some(5)), Some(header(9, 1, Some(2)))),
-        (header(3, 1, None), pb::Header::default(), Some(header(3, 1, None))),
-        (header(3, 1, None), header(9, 2, None), None),
-        (pb::Header { epoch: 2, ..<_>::default() }, pb::Header::default(), None),
-    ] {
-        assert_eq!([join(&first, second.clone()), join(&second, first)], [both.clone(), both]);
-    }
-}
+#[cfg(test)]
+mod tests;

@@ -1,13 +1,12 @@
-//! A stream of reads. The network's thread gathers its queries and waits for their barrier. If they
-//! are few, it answers those that are at hand, which then wait behind no scan and no disk. The read
-//! threads answer the rest. The rare one that those cannot answer gets a task of its own.
+//! A stream of reads. Its thread [gathers](super::read_batches) its queries with those of other
+//! streams, and answers those that are [at hand](super::at_hand). The read threads answer the rest. The
+//! rare one that those cannot answer gets a task of its own.
 
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
+use std::time::Instant;
 
-use futures_util::future::join;
-use futures_util::stream::TryReadyChunksError;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::TryStreamExt;
 use shardroot_store::{Bytes, Read, Reads, Scan, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::EncodedQueries;
@@ -18,28 +17,17 @@ use tonic::Status;
 use super::Service;
 use super::answerer::{Job, Share};
 use super::queries::{Cleared, Queries, Query};
-use super::read_batches::{BARRIERS, Batch};
+use super::read_batches::{Batch, HELD_BYTES, Waited};
 use super::read_line::Origin;
 use super::read_threads::SHARE_QUERIES;
-use super::reads::found;
 use super::relay::is_damage;
-use super::replies::{Outgoing, Outlet, lone_reply, size_of_reply};
+use super::replies::{Outlet, lone_reply, size_of_reply};
 use crate::net::outflow::SMALL_ANSWER;
 use crate::net::{Requests, Who};
-use crate::runtimes::is_desk;
+use crate::runtimes::Arrivals;
 
 /// About what a query's task takes, besides its reads.
 const COLD_OVERHEAD: usize = 2 << 10;
-/// Up to so many queries are tried where they arrive. That is less work than a change of thread,
-/// and delays the thread's other callers by about a tenth of a millisecond.
-const QUICK: usize = 64;
-/// The same on a thread that drives replication too.
-const QUICK_BESIDE_REPLICATION: usize = 4;
-/// Larger ones count for more.
-const USUAL_QUERY: usize = 96;
-/// The shares of a stream that may be with the read threads. With only one for each, a stream could
-/// go no faster than this task gets a core to hand over the next.
-const SHARES: usize = 24;
 /// The messages that may wait for the connection. The stream's allowance limits their bytes.
 const UNSENT_MESSAGES: usize = 64;
 
@@ -60,92 +48,54 @@ impl Service {
         self.read_threads.origins.hash_one(caller)
     }
 
+    /// What reads `messages`, which the caller must run, and their replies.
     pub fn read_stream(
         self: &Arc<Self>,
-        batches: Requests<Bytes>,
+        mut messages: Requests<Bytes>,
         origin: Origin,
         who: Who,
-    ) -> ReceiverStream<Result<Bytes, Status>> {
-        self.spawn_stream_of(UNSENT_MESSAGES, async move |service, sender| {
-            service.answer_all(batches, &Arc::new(Outlet::new(sender, origin, who))).await
+    ) -> (impl Future<Output = ()> + use<>, ReceiverStream<Result<Bytes, Status>>) {
+        self.stream_of(UNSENT_MESSAGES, async move |service, sender| {
+            let outlet = Arc::new(Outlet::new(sender, origin, who));
+            let (room, mut arrivals) = (Arc::new(Semaphore::new(HELD_BYTES)), Arrivals::default());
+            while let Some(message) = messages.try_next().await? {
+                let now = Instant::now();
+                arrivals.note(now);
+                service.gather(Batch::new((message, now), &outlet, &room).await?);
+            }
+            Ok(())
         })
     }
 
-    async fn answer_all(
-        self: Arc<Self>,
-        messages: Requests<Bytes>,
-        outlet: &Arc<Outlet>,
-    ) -> Result<(), Status> {
-        let turns = Arc::new(Semaphore::new(SHARES));
-        let mut cleared = self.cleared_batches(messages).try_ready_chunks(BARRIERS);
-        let mut next = cleared.next().await;
-        while let Some(batches) = next {
-            match batches {
-                Ok(batches) => {
-                    ((), next) = join(self.answer(batches, outlet, &turns), cleared.next()).await
-                }
-                Err(TryReadyChunksError(batches, failure)) => {
-                    self.answer(batches, outlet, &turns).await;
-                    return Err(failure);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Starts on all the `batches` whose barriers have ended, each at the store that it was cleared for.
-    async fn answer(
+    /// Gives the read threads what is `left` of one stream's `batches`. Long ones are spread over
+    /// them, so that one stream is not held to one core.
+    pub(super) fn hand_over(
         self: &Arc<Self>,
-        batches: Vec<(Store, Batch)>,
-        outlet: &Arc<Outlet>,
-        turns: &Arc<Semaphore>,
-    ) {
-        let mut batches = batches.into_iter().peekable();
-        while let Some((store, first)) = batches.next() {
-            let mut alike = vec![first];
-            while let Some((_, next)) = batches.next_if(|it| it.0.is_same_as(&store)) {
-                alike.push(next);
-            }
-            self.answer_at(store, alike, outlet, turns).await;
-        }
-    }
-
-    /// Long batches are spread over the read threads, so that one stream is not held to one core.
-    async fn answer_at(
-        self: &Arc<Self>,
-        store: Store,
+        store: &Store,
         batches: Vec<Batch>,
-        outlet: &Arc<Outlet>,
-        turns: &Arc<Semaphore>,
+        left: Vec<EncodedQueries>,
+        waited: Waited,
     ) {
-        let (cleared, groups) = Cleared::new((self, outlet), store, batches);
-        let submit = async |queries| {
-            let _turn = turns.clone().acquire_owned().await.expect("it is never closed");
-            let long = Default::default();
-            self.read_threads.submit(Job::Share(Box::new(Share { queries, long, _turn })));
-        };
-        let most = if is_desk() { QUICK } else { QUICK_BESIDE_REPLICATION };
-        let bytes: usize = groups.iter().map(EncodedQueries::bytes).sum();
-        if cleared.count() <= most && bytes <= most * USUAL_QUERY && !outlet.is_held_up() {
-            let mut queries = Queries::new(cleared, groups);
-            match answer_at_hand(&mut queries) {
-                Ok(missed) if missed.is_empty() => {}
-                Ok(missed) => {
-                    queries.put_back(missed);
-                    submit(queries).await;
-                }
-                Err(malformed) => outlet.fail(malformed),
-            }
-            return;
-        }
-        let mut groups = groups.into_iter().peekable();
-        while groups.peek().is_some() {
+        let (cleared, mut groups) = (Cleared::new(self, store, batches, waited), left.into_iter());
+        while groups.len() > 0 {
             let (mut share, mut taken) = (Vec::new(), 0);
-            while let Some(group) = groups.next_if(|_| taken < SHARE_QUERIES) {
+            while taken < SHARE_QUERIES
+                && let Some(group) = groups.next()
+            {
                 taken += group.count();
                 share.push(group);
             }
-            submit(Queries::new(cleared.clone(), share)).await;
+            let (queries, turns) = (Queries::new(cleared.clone(), share), &cleared.outlet.turns);
+            let job = |_turn| Job::Share(Box::new(Share { queries, long: <_>::default(), _turn }));
+            if let Ok(turn) = turns.clone().try_acquire_owned() {
+                self.read_threads.submit(job(turn));
+                continue;
+            }
+            // The stream's room for batches bounds these.
+            let (service, turn) = (self.clone(), turns.clone().acquire_owned());
+            tokio::spawn(async move {
+                service.read_threads.submit(job(turn.await.expect("it is never closed")));
+            });
         }
     }
 
@@ -195,29 +145,6 @@ impl Service {
         }
         self.read_cold(store.clone(), reads.clone(), &pb::Header::default()).await
     }
-}
-
-/// Answers those of `queries` that take a few microseconds and no file, and gives the others.
-fn answer_at_hand(queries: &mut Queries) -> Result<Vec<Query>, Status> {
-    let (mut missed, mut outgoing) = (Vec::new(), Outgoing::default());
-    outgoing.begin(&queries.cleared, queries.left());
-    while let Some(query) = queries.next()? {
-        let (reads, outlet) = (query.reads(), &query.cleared().outlet);
-        // Where few blocks are cached, the way to one would nearly always be gone twice.
-        let is_small = reads.iter().all(|read| matches!(read, Read::Get { .. }))
-            && !query.store().is_outgrown();
-        if outlet.is_held_up() {
-            missed.push(query.clone());
-        } else if !outgoing.copy(query) {
-            let read = || is_small.then(|| found(query.store().read_at_hand(reads)).transpose())?;
-            match query.malformed().map(Err).or_else(read) {
-                Some(answer) => outgoing.add(query, answer, false),
-                None => missed.push(query.clone()),
-            }
-        }
-    }
-    outgoing.send_all();
-    Ok(missed)
 }
 
 /// A query with keys of its own, which do not keep a whole message in memory.

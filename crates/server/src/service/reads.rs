@@ -81,7 +81,7 @@ impl Service {
             Some(answers) => answers,
             None => self.read_cold(store, reads, &header).await?,
         };
-        self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
+        self.metrics.read_seconds.observe(started.elapsed());
         Ok(answers.into())
     }
 

@@ -21,6 +21,9 @@ use super::read_stream::Later;
 use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, holding};
 use crate::net::{Framed, Who};
 
+/// The shares of a stream that may be with the read threads. With only one for each, a stream could
+/// go no faster than its thread gets a core to hand over the next.
+const SHARES: usize = 24;
 /// The most of one stream's reads that tasks may have under way at once.
 const COLD_PER_STREAM: usize = 32;
 /// The bytes that those and the ones in line behind them may take.
@@ -31,7 +34,7 @@ const UNREAD_PER_STREAM: usize = 8 << 20;
 /// How far back in its message a scan looks for one that asked the same.
 const RECENT_SCANS: usize = 32;
 /// About what a reply takes, among gets and a few pages.
-const USUAL_REPLY: usize = 1000;
+pub(super) const USUAL_REPLY: usize = 1000;
 /// The most that a reply adds to its response: a tag, two lengths and a waypoint, with their keys.
 const REPLY_OVERHEAD: usize = 55;
 
@@ -42,6 +45,7 @@ pub(super) struct Outlet {
     pub who: Who,
     pub unread: Allowance,
     pub backlog: Allowance,
+    pub turns: Arc<Semaphore>,
     pub cold_turns: Semaphore,
     /// Tasks that wait for room. The stream's queries wait until there is none.
     holdups: AtomicUsize,
@@ -68,7 +72,7 @@ pub(super) fn size_of_reply(answer: &Result<Reads, Status>) -> usize {
 }
 
 /// Appends the reply whose [`size_of_reply`] is `len`.
-fn put_reply(out: &mut Vec<u8>, tag: u64, answer: Result<Reads, Status>, len: usize) {
+pub(super) fn put_reply(out: &mut Vec<u8>, tag: u64, answer: Result<Reads, Status>, len: usize) {
     match answer {
         Ok(answer) => {
             start_reply(out, tag, len);
@@ -76,6 +80,15 @@ fn put_reply(out: &mut Vec<u8>, tag: u64, answer: Result<Reads, Status>, len: us
         }
         Err(status) => put_failure(out, tag, status),
     }
+}
+
+/// Appends the reply to a lone `read`, if that is a mere copy of a recent value or of a kept page.
+pub(super) fn put_copy(out: &mut Vec<u8>, tag: u64, store: &Store, read: &Read) -> bool {
+    store.peek(read, |head, value, version| put_value_reply(out, tag, &head, value, version))
+        || store.peek_page(read, |head, page| {
+            let entries = page.entries.iter().map(|it| (it.suffix, it.value, it.version));
+            put_page_reply(out, (tag, &head), page.prefix, entries, page.cursor);
+        })
 }
 
 /// A message of that reply alone.
@@ -138,22 +151,14 @@ impl Outgoing {
         let (at, tag) = (self.place(query.cleared()), query.tag());
         let Message { framed, scans, .. } = &mut self.messages[at];
         let out = framed.buffer();
-        let is_copied = if let Read::Get { .. } = read {
-            let put =
-                |head, value: &[u8], version| put_value_reply(out, tag, &head, value, version);
-            query.store().peek(read, put)
-        } else {
-            let mut recent = scans.iter().rev().take(RECENT_SCANS);
-            let repeat = |(_, response): &(_, Range<usize>)| {
-                start_reply(out, tag, response.len());
-                out.extend_from_within(response.clone());
-            };
-            recent.find(|(earlier, _)| earlier.asks_as(query)).map(repeat).is_some()
-                || query.store().peek_page(read, |head, page| {
-                    let entries = page.entries.iter().map(|it| (it.suffix, it.value, it.version));
-                    put_page_reply(out, (tag, &head), page.prefix, entries, page.cursor);
-                })
+        let looked_at = if let Read::Scan(_) = read { RECENT_SCANS } else { 0 };
+        let mut recent = scans.iter().rev().take(looked_at);
+        let repeat = |(_, response): &(_, Range<usize>)| {
+            start_reply(out, tag, response.len());
+            out.extend_from_within(response.clone());
         };
+        let is_copied = recent.find(|(earlier, _)| earlier.asks_as(query)).map(repeat).is_some()
+            || put_copy(out, tag, query.store(), read);
         self.send_if_full(at);
         is_copied
     }
@@ -171,14 +176,10 @@ impl Outgoing {
 
 impl Message {
     fn send(mut self) {
-        if self.framed.len() > 0 {
-            put_reached(self.framed.buffer(), &reached(&self.to.store));
-            if self.to.was_swamped() {
-                put_swamped(self.framed.buffer());
-            }
-            let (outlet, memory) = (self.to.outlet.clone(), self.to.store.memory().clone());
-            self.to.outlet.soon(async move { outlet.send_small(&memory, self.framed).await });
+        if self.framed.len() > 0 && self.to.was_swamped() {
+            put_swamped(self.framed.buffer());
         }
+        self.to.outlet.post(&self.to.store, self.framed);
     }
 }
 
@@ -187,7 +188,8 @@ impl Outlet {
         let (unread, backlog) = (Allowance::new(UNREAD_PER_STREAM), Allowance::new(COLD_BACKLOG));
         let (cold_turns, holdups, eased) =
             (Semaphore::new(COLD_PER_STREAM), 0.into(), Notify::new());
-        Self { sender, origin, who, unread, backlog, cold_turns, holdups, eased }
+        let turns = Arc::new(Semaphore::new(SHARES));
+        Self { sender, origin, who, unread, backlog, turns, cold_turns, holdups, eased }
     }
 
     /// Does `work` here, unless it must wait. Then it [holds the stream up](Self::hold_up).
@@ -226,6 +228,22 @@ impl Outlet {
     pub fn fail(self: &Arc<Self>, status: Status) {
         let sender = self.sender.clone();
         self.soon(async move { drop(sender.send(Err(status)).await) });
+    }
+
+    /// Sends any `replies`, which are small and came from `store`, as one message.
+    pub fn post(self: &Arc<Self>, store: &Store, mut replies: Framed) {
+        if replies.len() == 0 {
+            return;
+        }
+        put_reached(replies.buffer(), &reached(store));
+        if let Ok(place) = self.sender.try_reserve()
+            && let Some(room) =
+                self.unread.try_take_small(store.memory(), replies.buffer().capacity())
+        {
+            return place.send(Ok(holding(replies.finish(), room)));
+        }
+        let (outlet, memory) = (self.clone(), store.memory().clone());
+        self.soon(async move { outlet.send_small(&memory, replies).await });
     }
 
     pub async fn send_small(&self, memory: &Memory, mut replies: Framed) {

@@ -206,15 +206,24 @@ async fn a_read_does_not_wait_for_a_follower_that_is_up_but_behind() {
 #[tokio::test]
 async fn a_read_does_not_wait_for_the_barrier_before_its_own() {
     let trio = Trio::start(0, &Arc::default()).await;
-    let (leader, client) = (&trio.members[0].0, trio.client(0, Config::default()));
-    let (behind, mut reads) = (leader.behind.write().await, Vec::new());
+    let leader = &trio.members[0].0;
+    let mut rpc = StoreClient::new(shardroot_wire::dial(&trio.proxy(0).addr, None).unwrap());
+    let (batches, sent) = tokio::sync::mpsc::channel(3);
+    let answers = rpc.read_stream(tokio_stream::wrappers::ReceiverStream::new(sent)).await;
+    let (mut answers, behind) = (answers.unwrap().into_inner(), leader.behind.write().await);
     for count in 1..=3 {
-        reads.push(client.read(vec![Read::Get { shard: 0, key: "k".into() }]));
+        let reads = vec![Read::Get { shard: 0, key: "k".into() }.into()];
+        let queries = vec![pb::Query { tag: count as u64, reads, group: None }];
+        batches.send(pb::ReadBatch { header: None, queries }).await.unwrap();
         eventually("its barrier starts", async || leader.barriers.load(SeqCst) == count).await;
     }
-    drop(behind);
-    try_join_all(reads).await.unwrap();
-    assert_eq!(leader.streams.lock().len(), 1);
+    drop((behind, batches));
+    let mut replies = Vec::new();
+    while let Some(batch) = answers.message().await.unwrap() {
+        replies.extend(batch.replies.into_iter().map(|it| it.result));
+    }
+    let is_answer = |it| matches!(it, Some(pb::reply::Result::Response(_)));
+    assert_eq!(Vec::from_iter(replies.into_iter().map(is_answer)), [true; 3]);
 }
 
 #[tokio::test]
@@ -242,13 +251,16 @@ async fn reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits() {
         trio.members[follower].0.standing.lock().role = Role::Recovering;
     }
     let behind = leader.behind.write().await;
-    leader.streams.lock().clear();
+    let before = leader.barriers.load(SeqCst);
     let get = |shard| client.read(vec![Read::Get { shard, key: key.clone().into() }]);
     // One after the other, or both streams might wait for the same barrier.
     let mut reads = Vec::new();
     for shard in 0..2 {
         reads.push(get(shard));
-        eventually("its stream waits", async || leader.streams.lock().len() > shard as usize).await;
+        eventually("its stream waits", async || {
+            leader.barriers.load(SeqCst) > before + shard as usize
+        })
+        .await;
     }
     reads.extend((2..8000).map(|number| get(number % 2)));
     trio.elect(0, 1, &[1, 2]);

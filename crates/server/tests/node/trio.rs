@@ -1,6 +1,5 @@
 //! Three nodes that share one store, where the test says who leads.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
@@ -20,8 +19,6 @@ pub struct Puppet {
     pub standing: Arc<Mutex<Standing>>,
     pub map: Arc<Mutex<pb::PartitionMap>>,
     pub barriers: Arc<AtomicUsize>,
-    /// The tasks that have asked for them, one for each stream.
-    pub streams: Arc<Mutex<HashSet<tokio::task::Id>>>,
     /// No barrier ends while this is held for writing.
     pub behind: Arc<tokio::sync::RwLock<()>>,
     /// Every barrier fails while this is set.
@@ -43,7 +40,6 @@ impl Replica for Puppet {
 
     async fn read_barrier(&self) -> Result<(), String> {
         self.barriers.fetch_add(1, SeqCst);
-        self.streams.lock().insert(tokio::task::id());
         drop(self.behind.read().await);
         if self.lags.load(SeqCst) { Err("too far behind its leader".into()) } else { Ok(()) }
     }
@@ -84,9 +80,9 @@ impl Trio {
             let standing =
                 Standing { partition, addr, members: addrs.clone(), ..Default::default() };
             let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
-            let (barriers, streams, behind, lags, asked) = Default::default();
+            let (barriers, behind, lags, asked) = Default::default();
             let store = store.clone();
-            let puppet = Puppet { store, standing, map, barriers, streams, behind, lags, asked };
+            let puppet = Puppet { store, standing, map, barriers, behind, lags, asked };
             let listener = Listener::bind(loopback()).await.unwrap();
             let node = listener.memory(memory).serve(Arc::new(puppet.clone()));
             proxy.point_at(Some(node.addr()));

@@ -1,0 +1,183 @@
+//! Answers a round's reads on the thread that gathered them, if a stream has few and they are at hand.
+//! Those then wait behind no scan and no disk. The read threads answer the rest.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use shardroot_store::{Read, Store};
+use shardroot_wire::pb;
+use shardroot_wire::read_stream::EncodedQueries;
+use tokio::task::yield_now;
+use tonic::Status;
+
+use super::Service;
+use super::queries::{Parsed, TOGETHER, decode_next};
+use super::read_batches::{Batch, Waited};
+use super::reads::found;
+use super::replies::{USUAL_REPLY, put_copy, put_reply, size_of_reply};
+use crate::net::Framed;
+use crate::net::outflow::SMALL_ANSWER;
+use crate::pool::Aimer;
+use crate::runtimes::is_desk;
+
+/// Up to so many queries of a stream are tried where they arrive. That is less work than a change of
+/// thread, and delays the thread's other callers by about a tenth of a millisecond.
+const QUICK: usize = 64;
+/// The same on a thread that drives replication too.
+const QUICK_BESIDE_REPLICATION: usize = 4;
+/// Larger ones count for more.
+const USUAL_QUERY: usize = 96;
+
+/// Where a stream's queries are in a [`Handful`], unless they are too many for one.
+type Decoded = Result<Option<Range<usize>>, Status>;
+
+/// Queries of several streams, which the store prefetches for together.
+struct Handful<'a> {
+    store: &'a Store,
+    aimer: Aimer<'a>,
+    reads: Vec<Read>,
+    queries: Vec<Parsed>,
+    /// For each stream, with how many batches it has.
+    streams: Vec<(usize, Decoded)>,
+}
+
+impl Service {
+    /// Answers `batches`, which have been cleared for `store`. Between handfuls the thread's other
+    /// work runs, so that a commit waits for no more than one.
+    pub(super) async fn answer_all(
+        self: &Arc<Self>,
+        store: Store,
+        mut batches: Vec<Batch>,
+        waited: Waited,
+    ) {
+        batches.sort_by_key(|it| Arc::as_ptr(&it.outlet));
+        self.metrics.reads.inc_by(batches.iter().map(Batch::count).sum::<usize>() as u64);
+        let (mut batches, mut began) = (VecDeque::from(batches), waited.until);
+        loop {
+            self.answer_handful(&store, &mut batches, waited, began);
+            if batches.is_empty() {
+                return;
+            }
+            yield_now().await;
+            began = Instant::now();
+        }
+    }
+
+    /// Takes the batches of the first few streams.
+    fn answer_handful(
+        self: &Arc<Self>,
+        store: &Store,
+        batches: &mut VecDeque<Batch>,
+        waited: Waited,
+        began: Instant,
+    ) {
+        let mut handful = Handful::new(store, self.deeds.aimer(store, None));
+        let mut query = pb::Query::default();
+        for own in batches.make_contiguous().chunk_by(|a, b| Arc::ptr_eq(&a.outlet, &b.outlet)) {
+            let decoded = handful.decode(own, &mut query);
+            handful.streams.push((own.len(), decoded));
+            if handful.reads.len().max(handful.queries.len()).max(handful.streams.len()) >= TOGETHER
+            {
+                break;
+            }
+        }
+        store.prefetch(&handful.reads[..handful.reads.len().min(3 * TOGETHER)]);
+        let mut answered = Vec::with_capacity(handful.streams.len());
+        for (count, decoded) in std::mem::take(&mut handful.streams) {
+            let own = &batches.make_contiguous()[..count];
+            let groups = own.iter().flat_map(|it| &it.groups);
+            let left = match decoded {
+                Ok(Some(queries)) => pick(groups, &handful.answer(queries, &own[0])),
+                Ok(None) => groups.cloned().collect(),
+                Err(malformed) => {
+                    own[0].outlet.fail(malformed);
+                    Vec::new()
+                }
+            };
+            match left.is_empty() {
+                true => answered.extend(batches.drain(..count)),
+                false => self.hand_over(store, batches.drain(..count).collect(), left, waited),
+            }
+        }
+        let now = Instant::now();
+        answered.iter().for_each(|batch| self.note_answered(batch, waited, began, now));
+    }
+}
+
+impl<'a> Handful<'a> {
+    fn new(store: &'a Store, aimer: Aimer<'a>) -> Self {
+        let (reads, queries) = (Vec::with_capacity(TOGETHER), Vec::with_capacity(TOGETHER));
+        Self { store, aimer, reads, queries, streams: Vec::with_capacity(TOGETHER) }
+    }
+
+    /// Adds the queries of one stream's `batches`, if they are few.
+    fn decode(&mut self, batches: &[Batch], query: &mut pb::Query) -> Decoded {
+        let most = if is_desk() { QUICK } else { QUICK_BESIDE_REPLICATION };
+        if batches.iter().map(Batch::count).sum::<usize>() > most
+            || batches.iter().map(Batch::bytes).sum::<usize>() > most * USUAL_QUERY
+            || batches[0].outlet.is_held_up()
+        {
+            return Ok(None);
+        }
+        let first = self.queries.len();
+        for batch in batches {
+            self.aimer.staleness = batch.staleness;
+            for mut group in batch.groups.iter().cloned() {
+                while let Some(next) =
+                    decode_next(&mut group, query, &mut self.aimer, &mut self.reads)?
+                {
+                    self.queries.push(next);
+                }
+            }
+        }
+        Ok(Some(first..self.queries.len()))
+    }
+
+    /// Answers those of a stream's `queries` that take a few microseconds and no file. Gives the
+    /// places among them of the others.
+    fn answer(&self, queries: Range<usize>, Batch { outlet, .. }: &Batch) -> Vec<usize> {
+        let empty = || Framed::with_capacity(SMALL_ANSWER.min(queries.len() * USUAL_REPLY));
+        let (mut replies, mut missed) = (empty(), Vec::new());
+        for (at, query) in self.queries[queries.clone()].iter().enumerate() {
+            if outlet.is_held_up() || !self.put(query, replies.buffer()) {
+                missed.push(at);
+            } else if replies.len() >= SMALL_ANSWER {
+                outlet.post(self.store, std::mem::replace(&mut replies, empty()));
+            }
+        }
+        outlet.post(self.store, replies);
+        missed
+    }
+
+    fn put(&self, (tag, reads, handle): &Parsed, out: &mut Vec<u8>) -> bool {
+        let store = handle.map_or(self.store, |at| &self.aimer.handles[at]);
+        let answer = match reads.as_ref().map(|at| &self.reads[at.clone()]) {
+            Err(malformed) => Err(malformed.clone()),
+            Ok([read]) if put_copy(out, *tag, store, read) => return true,
+            // Where few blocks are cached, the way to one would nearly always be gone twice.
+            Ok(reads)
+                if reads.iter().all(|it| matches!(it, Read::Get { .. }))
+                    && !store.is_outgrown() =>
+            {
+                let Some(answer) = found(store.read_at_hand(reads)).transpose() else {
+                    return false;
+                };
+                answer
+            }
+            Ok(_) => return false,
+        };
+        let len = size_of_reply(&answer);
+        (len <= SMALL_ANSWER).then(|| put_reply(out, *tag, answer, len)).is_some()
+    }
+}
+
+/// The queries at `places` among those of `groups`.
+fn pick<'a>(
+    groups: impl Iterator<Item = &'a EncodedQueries>,
+    places: &[usize],
+) -> Vec<EncodedQueries> {
+    let all = groups.flat_map(EncodedQueries::singly).enumerate();
+    all.filter(|(at, _)| places.contains(at)).map(|(_, query)| query).take(places.len()).collect()
+}
