@@ -690,7 +690,7 @@ so a bug that touches two areas stands under only one.
 - [1861](1861-mirrors-of-many-chats-use-up-the-descriptors.md) A mirror for each chat used up its process's descriptors
 - [1898](1898-namesake-stops-a-commit-whose-since-shows-it-is-new.md) A namesake stops a commit whose `since` shows that it is new
 
-## Moves and retirement (77)
+## Moves and retirement (78)
 
 - [113](113-moved-lone-node-loses-commits.md) The manual's move of a lone node lost commits
 - [320](320-unreadable-map-revives-a-superseded-node.md) A passing read error of the map revived a superseded node
@@ -769,6 +769,7 @@ so a bug that touches two areas stands under only one.
 - [1781](1781-retirement-never-ends-with-a-dead-node.md) A retirement never ends if one of its partition's machines is dead
 - [1795](1795-many-holds-and-a-move-stall-other-groups.md) With many holds, a move stalled a partition's other groups
 - [1907](1907-deleting-timed-keys-in-a-move-deposes-leaders-without-end.md) One commit that deleted many timed keys in a move deposed the target's leaders without end
+- [1941](1941-script-asks-before-names-take-their-room.md) A script asks before moved names take their room
 
 ## Retries (67)
 

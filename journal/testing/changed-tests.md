@@ -296,3 +296,9 @@ The tester of the last fixes read those under "Yet to be read", and found them a
 
 Barriers are now asked for by a thread's rounds, so a test can no longer tell streams apart by the task that asks. `a_read_does_not_wait_for_the_barrier_before_its_own` sends its three reads on one stream of its own, where it counted the client's.
 `reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits` waits for a new barrier, where it waited for a new task. Nobody else has read these.
+
+## With the work on crowds
+
+| Test | Change | Verdict |
+|---|---|---|
+| The script of 1777 | Saves one commit before it asks (bug 1941) | Stricter: it showed its fault in 70 runs of 70 |

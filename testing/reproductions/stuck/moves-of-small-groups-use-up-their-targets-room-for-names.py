@@ -40,6 +40,8 @@ for group in groups_in(ranges["control" in sys.argv], "small", MOVES):
     run("put", *pool.at, "--group", group, "k", "v")
     pool.move(group, 1)
 need(pool.locate(busy) == 0, "the busy group has moved")
+# Names that have arrived take their room only at a later commit of the target's.
+run("put", *pool.at, "--group", native, "k", "v")
 answers = parse(
     call("apply", *pool.at, stdin=lines(commit(native, f"new-{n}") for n in range(20))).stdout
 )
