@@ -1,6 +1,6 @@
 """A letter "usually arrives within milliseconds, and waits while its receiver is down or full" (groups.md).
 
-150,000 users have each sent a letter, and all have arrived. One more is on its way when its sender's leader
+300,000 users have each sent a letter, and all have arrived. One more is on its way when its sender's leader
 is killed. It must arrive within 5 s of both partitions' serving again. With `control` only 1,000 have written.
 """
 
@@ -23,7 +23,7 @@ class RoomyPool(Pool):
             self.children[n] = spawn("serve", *where, "--memory", "256MiB")
 
 
-USERS = 1000 if "control" in sys.argv else 150_000
+USERS = 1000 if "control" in sys.argv else 300_000
 pool = RoomyPool(partitions=2, replicas=3, shards=256).form()
 ranges = sorted((it["positions"][:12], it["partition"]) for it in run("ranges", *pool.at))
 
