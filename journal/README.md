@@ -137,6 +137,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [untrusted-start](replication/untrusted-start.md) | Surviving a disk that was emptied or rolled back |
 | [failover](replication/failover.md) | Closed connections as evidence, patience that follows the link, and warm heirs |
 | [crowded-leaders](replication/crowded-leaders.md) | Sick leaders on real machines, whose followers are never quite well |
+| [light-partitions](replication/light-partitions.md) | What an idle or lightly used partition sends, and how many callers it takes to move a leader |
 | [slow-processors](replication/slow-processors.md) | Handing over to a quicker machine, and how to tell one |
 | [sick-leaders](replication/sick-leaders.md) | Telling a sick leader from a busy one, and where leaders belong |
 | [pauses](replication/pauses.md) | Why a node that was paused gives its lease up |

@@ -1,6 +1,6 @@
 # 1817. A few clients with a lossy link depose sound leaders again and again
 
-Status: open
+Status: fixed
 Found by: the tester of crowds
 
 **Trigger.** Six light clients lose 30% of their packets, to all nodes alike. A sound client sends most commits.
@@ -9,8 +9,8 @@ Found by: the tester of crowds
 
 **Cause.** `Callers::heir` in `crates/replication/src/leader/examination/callers.rs` compares one second's bytes with the highest of late. Chance, or one large value, makes normal traffic look stopped. Two complaints then suffice. `Route::complain` in `crates/client/src/complaint.rs` never checks that the client hears a follower.
 
-**Fix** (not tried). Complain only after a follower has answered promptly while the leader was silent. Let the leader count callers, and stay while it hears more than complain.
+**Fix.** A follower counts the callers that complain. The leader stays unless they are over three times as many as those whose commits it still gets. [The decision](../replication/light-partitions.md#how-many-callers-move-a-leader) has the options. That alone passed the script, in both of its forms, with clients that complained as before.
 
-**Elsewhere.** `reader-of-one-group-deposes-the-leader` uses the same rule, but its fix would not stop this. Each handover also doubles the node's patience for six hours.
+**Test.** `nor_a_few_callers_beside_one_whose_commits_have_only_become_fewer`, and `promise/lossy-clients-depose-sound-leaders`.
 
-**Test.** `promise/lossy-clients-depose-sound-leaders`, which is expected to fail.
+**Cost.** A leader that one heavy caller has lost keeps its place while a light one still commits there. Callers behind one address count as one. A follower on 0.6.0 tells of one caller, however many complain.

@@ -62,3 +62,18 @@ It does not show that new names cannot be fixed. The first row rejects a record 
 - The receipt of a twin's commit is dropped, but this record is not, so it settles 1854 too.
 
 It costs a write for each commit under a caller's own name, a new format, and rules for erasure and expiry. The bug costs one tenant an error until it takes another name. So leaving both open is a fair trade, and not a necessity. The grant that inherits no names is cheaper, but is safe only if the operator's claim is true.
+
+## A third reading
+
+This was made for 1891, once leaders [counted their callers](../replication/light-partitions.md#how-many-callers-move-a-leader). Nothing was built.
+
+**A handover cannot keep `born`.** The manual promises that `born` ends at any change of leader, "planned or not", and that the commit then never runs. A caller that has given a commit up may count on that.
+So every handover ends every tenant's `born`, and on a quiet partition no node can tell a tenant that lies from one that is cut off. Three promises cannot all hold there: that one, the handover, and that a tenant changes nothing for others.
+
+| A narrower rule | Why not |
+|---|---|
+| Believe those who may write some group | It passes both scripts, since the liar of 1752 only reads. Any tenant that writes then has the same power |
+| Believe a tenant while no other certificate has committed in this term | A tenant may hold a `born` before its first commit there, as all do after an election. And one idle tenant keeps the leader for all that are cut off |
+| Believe a tenant that may write every group which this partition has | It is sound for those who have data. But it needs a walk of all groups at a tenant's wish, and helps only where one certificate has it all, which can as well have the role `write` |
+
+Only the relay is left. The follower would have to pass the caller's rights on, or tunnel its TLS to the leader, and each client would need a second way to connect.

@@ -249,6 +249,8 @@ These changed after 4c06cdf3, and were read in the same way.
 
 ## Yet to be read
 
+`a_held_locate_ends_with_news_and_not_with_a_commit` waited for the node's looks of every 2 ms. It now causes them, and adds that no others come. The mock nodes of `trio.rs` announce their changes, as real ones do. The simulation's complaints name a caller, always the same one.
+
 `test_a_group_is_found_though_the_partition_that_it_left_is_dead` has a new case, in which the client's only address dies too. It hung in CI, and in 12 of 12 runs in memory, where the move takes under a second. A client first fetches the map a second after it finds a partition at its own address, so it knew no other node. That case now fetches the map first, and passed 12 of 12. The older case is as it was.
 
 `wrong/revival-on-the-last-release-reuses-numbers follower` once could not make its node lead by killing the others in turn. It now pauses the third node, and has the leader hand over. Its verdict is the same.

@@ -60,10 +60,13 @@ pub enum Input {
     /// The peer at this address has closed the last of its connections to this node, as a process
     /// does that dies. It may be wrong, late or missing, at a cost in time only.
     HungUp(String),
-    /// A caller says that it cannot reach the node at this address. It may be wrong.
-    Complaint(String),
+    /// A caller says that it cannot reach the node at this address. It may be wrong. The number
+    /// tells it from other callers.
+    Complaint(String, u64),
     /// Asks for the moment from which a read of this replica's store is linearizable.
     Read(Reply<()>),
+    /// The same for the nodes' own upkeep, such as a backup. A partition that has only these is idle.
+    OwnRead(Reply<()>),
     /// An operator's request.
     Request(Request, Reply<()>),
     /// This peer asks for part of an image. Unless that is refused, the reply is the

@@ -49,7 +49,7 @@ mod status;
 pub use catalogue::{Listing, Question, VoterList};
 pub use driver::{Config, Input, Internal, Output, Refusal, Reply, Request, Timing};
 pub use fetchers::Fetcher;
-pub use leader::{FIRST_GEAR, TOP_GEAR};
+pub use leader::{Attendance, FIRST_GEAR, TOP_GEAR};
 pub use membership::{Member, NodeId};
 pub use message::{Message, Traffic};
 pub use node::MESSAGE_BYTES;

@@ -87,6 +87,9 @@ pub(crate) enum Body {
     /// Asks the leader how far a read must see.
     Ask {
         ticket: u64,
+        /// No caller waits for it. This is [encoded last](Message::encode).
+        #[serde(skip)]
+        is_own: bool,
     },
     Answer(Answer),
     Vote {
@@ -119,7 +122,11 @@ pub(crate) enum Body {
         findings: Findings,
     },
     /// A caller has told this follower that it cannot reach the leader.
-    Complaint,
+    Complaint {
+        /// So many more have lately. This is [encoded last](Message::encode).
+        #[serde(skip)]
+        others: u32,
+    },
 }
 
 /// What a follower could offer as a leader.
@@ -295,6 +302,21 @@ impl Traffic {
 }
 
 impl Body {
+    /// Fills in what is encoded last, if its sender has. A hello gives [`Envelope::speaks`] there.
+    fn decode_last(&mut self, bytes: &[u8]) -> Option<Level> {
+        match self {
+            Body::Hello(hello) => {
+                let ((speaks, has_a_bad_disk), rest) = postcard::take_from_bytes(bytes).ok()?;
+                (hello.has_a_bad_disk, hello.sides) = (has_a_bad_disk, Sides::decode(rest));
+                return Some(speaks);
+            }
+            Body::Ask { is_own, .. } => *is_own = postcard::from_bytes(bytes).ok()?,
+            Body::Complaint { others } => *others = postcard::from_bytes(bytes).ok()?,
+            _ => {}
+        }
+        None
+    }
+
     fn traffic(&self) -> Traffic {
         match self {
             Body::Append { .. } => Traffic::Entries,
@@ -304,7 +326,7 @@ impl Body {
             | Body::Answer(_)
             | Body::Voted { .. }
             | Body::Probed { .. }
-            | Body::Complaint => Traffic::Replies,
+            | Body::Complaint { .. } => Traffic::Replies,
             Body::Hello(_)
             | Body::Beat(..)
             | Body::Time { .. }
@@ -323,6 +345,7 @@ impl Message {
         Traffic::ALL.into_iter().find(is_ours).unwrap_or(Traffic::Calls)
     }
 
+    /// What a body has gained since its first release comes last, where an older node ignores it.
     pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
         let prefix = vec![VERSION, body.traffic() as u8];
         let whole = (envelope, body, envelope.tidings, envelope.stature);
@@ -331,6 +354,8 @@ impl Message {
                 (Some(level), Body::Hello(hello)) => {
                     postcard::to_extend(&(level, hello.has_a_bad_disk, &hello.sides), head)
                 }
+                (_, Body::Ask { is_own, .. }) => postcard::to_extend(is_own, head),
+                (_, Body::Complaint { others }) => postcard::to_extend(others, head),
                 _ => Ok(head),
             })
             .expect("messages always serialize");
@@ -340,19 +365,37 @@ impl Message {
     /// The error says what the sender is.
     pub(crate) fn decode(&self) -> Result<(Envelope, Body), String> {
         match &self.head[..] {
-            [VERSION, _, rest @ ..] => postcard::take_from_bytes(rest)
+            [VERSION, _, rest @ ..] => postcard::take_from_bytes::<(_, Body, _, _)>(rest)
                 .map(|((envelope, mut body, tidings, stature), rest)| {
-                    let (told, rest) = postcard::take_from_bytes(rest).ok().unzip();
-                    let (speaks, has_a_bad_disk) = Option::unzip(told);
-                    if let Body::Hello(hello) = &mut body {
-                        hello.has_a_bad_disk = has_a_bad_disk.unwrap_or(false);
-                        hello.sides = Sides::decode(rest.unwrap_or_default());
-                    }
+                    let speaks = body.decode_last(rest);
                     (Envelope { tidings, stature, speaks, ..envelope }, body)
                 })
                 .map_err(|error| format!("a peer whose message cannot be read ({error})")),
             [version, ..] => Err(format!("a peer of protocol version {version}, not {VERSION}")),
             [] => Err("a peer whose message is empty".into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a peer makes of `body`, if it lacks so many of its last bytes.
+    fn passed(body: &Body, cut: usize) -> Body {
+        let envelope: Envelope = postcard::from_bytes(&[0; 6]).unwrap();
+        let mut message = Message::encode(envelope, body, Vec::new());
+        message.head.truncate(message.head.len() - cut);
+        message.decode().unwrap().1
+    }
+
+    #[test]
+    fn what_is_encoded_last_may_be_missing() {
+        let (ask, complaint) =
+            (Body::Ask { ticket: 7, is_own: true }, Body::Complaint { others: 9 });
+        assert!(matches!(passed(&ask, 0), Body::Ask { ticket: 7, is_own: true }));
+        assert!(matches!(passed(&ask, 1), Body::Ask { ticket: 7, is_own: false }));
+        assert!(matches!(passed(&complaint, 0), Body::Complaint { others: 9 }));
+        assert!(matches!(passed(&complaint, 1), Body::Complaint { others: 0 }));
     }
 }

@@ -85,6 +85,24 @@ pub struct Packets {
     pub lost: u32,
 }
 
+/// How often probes are sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    /// As in an examination.
+    Close,
+    /// With each heartbeat, of which the next is due then. They and their answers so take no packet.
+    WithBeat(Duration),
+}
+
+/// Which slow waits do no harm.
+#[derive(Clone, Copy)]
+pub(crate) enum Excuse {
+    None,
+    /// Those that both ways share, which are put down to this node's load.
+    Shared,
+    Any,
+}
+
 /// The way to one peer and back.
 #[derive(Default)]
 pub(crate) struct Way {
@@ -154,10 +172,14 @@ impl Probes {
         self.due
     }
 
-    /// Probes `peers`, and awaits no others, if that is due, and again after `gap`. In an examination they are told so.
-    pub fn send_if_due(&mut self, node: &mut Node, peers: &[NodeId], gap: Duration) {
-        let due = self.due.map_or(node.now, |due| due.min(node.now + gap));
-        self.due = Some(if due <= node.now { node.now + gap } else { due });
+    /// Probes `peers`, and awaits no others, if that is due. In an examination they are told so.
+    pub fn send_if_due(&mut self, node: &mut Node, peers: &[NodeId], pace: Pace) {
+        let (first, next) = match pace {
+            Pace::Close => (node.now, node.now + GAP),
+            Pace::WithBeat(next) => (next, next),
+        };
+        let due = self.due.map_or(first, |due| due.min(next));
+        self.due = Some(if due <= node.now { next } else { due });
         if due > node.now {
             return;
         }
@@ -170,7 +192,7 @@ impl Probes {
                 unanswered.remove(1);
             }
             unanswered.push_back(due);
-            node.send(id, Body::Probe { due, is_examined: node.leads() && gap == GAP });
+            node.send(id, Body::Probe { due, is_examined: node.leads() && pace == Pace::Close });
         }
     }
 
@@ -190,7 +212,7 @@ impl Probes {
     /// Probes the other follower for as long as `leader` is examined.
     pub fn follow(&mut self, node: &mut Node, leader: Option<NodeId>) {
         match fellow(node, leader).filter(|_| node.now < self.until) {
-            Some(fellow) => self.send_if_due(node, &[fellow], GAP),
+            Some(fellow) => self.send_if_due(node, &[fellow], Pace::Close),
             None => self.stop(),
         }
     }
@@ -224,20 +246,16 @@ impl Probes {
         node.send(from, Body::Probed { due, findings });
     }
 
-    /// Takes the answer to the probe that was `due` then, and says whether that was slow.
-    ///
-    /// If `is_excused`, a wait that both ways share is put down to this node's load, and does no harm.
+    /// Takes the answer to the probe that was `due` then. If that was slow, it says when the wait began.
     pub fn receive(
         &mut self,
         now: Duration,
         from: NodeId,
         (due, findings): (Duration, Findings),
-        is_excused: bool,
-    ) -> bool {
+        excuse: Excuse,
+    ) -> Option<Duration> {
         let oldest = self.ways.get(&from).and_then(|way| way.unanswered.front());
-        let Some(&since) = oldest.filter(|&&since| since <= due && due <= now) else {
-            return false;
-        };
+        let since = *oldest.filter(|&&since| since <= due && due <= now)?;
         let is_apart = self.ways.iter().any(|(&id, way)| id != from && way.is_quick_since(since));
         let way = self.ways.get_mut(&from).expect("it has a probe");
         while way.unanswered.pop_front_if(|it| *it <= due).is_some() {}
@@ -245,14 +263,18 @@ impl Probes {
         way.quickest = Some((drifted.min(now - due), now));
         (way.answered, way.findings) = (due, Some(findings));
         let is_slow = now >= since + way.allowance();
-        let counts = is_apart || !is_excused;
+        let counts = match excuse {
+            Excuse::None => true,
+            Excuse::Shared => is_apart,
+            Excuse::Any => false,
+        };
         if is_slow {
             way.harm.add(since, now, counts);
         }
         if now >= since + way.allowance() + STALL {
             way.stalls.add(since, now, counts);
         }
-        is_slow
+        is_slow.then_some(since)
     }
 }
 

@@ -31,6 +31,8 @@ pub(crate) struct Reads {
     /// The tickets of the last ask, and of the last that was answered.
     ticket: u64,
     answered: u64,
+    /// The first ask that covers the last read for a caller.
+    wanted: u64,
     /// The last ask that was sent for a read: its ticket, when, and to whom.
     urgent: Option<(u64, Duration, NodeId)>,
     /// Each unanswered ask's ticket and time.
@@ -91,6 +93,16 @@ impl Reads {
             "reads are served, and given up, in the order that they came"
         );
         self.waiting.push_back(Read { ticket: self.ticket + 1, deadline, reply });
+    }
+
+    /// The last that was added is for a caller.
+    pub fn note_caller(&mut self) {
+        self.wanted = self.ticket + 1;
+    }
+
+    /// Whether none that awaits an answer is for a caller.
+    pub fn are_own(&self) -> bool {
+        self.wanted <= self.answered
     }
 
     /// The ticket for an ask that is sent at `now`, or later.

@@ -128,6 +128,8 @@ impl Listener {
         let service = Service::new(replica, self.tls, self.memory, self.slow_log);
         let (connections, cut) = (TaskTracker::new(), CancellationToken::new());
         let front = net::Front::new(&service, cut.clone());
+        let shares = service.shares.clone();
+        service.replica.count_callers_by(Arc::new(move |span| shares.origins_within(span)));
         let own_calls = service.peers.settle(&service.replica);
         connections.spawn(front.clone().accept_own(own_calls, self.port.addr, connections.clone()));
         connections.spawn(front.accept(

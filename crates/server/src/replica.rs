@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared};
+use futures_util::stream::{self, BoxStream};
+use shardroot_replication::Attendance;
 use shardroot_store::{Error, Store};
 use shardroot_wire::pb;
 use tonic::service::RoutesBuilder;
@@ -23,11 +25,22 @@ pub trait Replica: Send + Sync + 'static {
     /// This replica's part in its partition. It is asked for each batch of requests.
     fn standing(&self) -> Standing;
 
+    /// Gives an item after [`standing`](Self::standing) or the store has changed, from now on. Whoever
+    /// waits for a change notices it without that too, but later.
+    fn changes(&self) -> BoxStream<'static, ()> {
+        Box::pin(stream::pending())
+    }
+
     /// Returns once the store shows everything that was saved before this call, or soon says why
     /// that cannot be known.
     async fn read_barrier(&self) -> Result<(), String>;
 
-    /// The same, if one will soon be asked for together with other traffic, at next to no cost.
+    /// The same for the nodes' own upkeep, which does not make a partition count as used.
+    async fn own_barrier(&self) -> Result<(), String> {
+        self.read_barrier().await
+    }
+
+    /// A read barrier, if one will soon be asked for together with other traffic, at next to no cost.
     fn coming_barrier(&self) -> Option<Barrier> {
         None
     }
@@ -108,8 +121,11 @@ pub trait Replica: Send + Sync + 'static {
         Arc::default()
     }
 
-    /// Takes in that a caller cannot reach the node at that address.
-    fn hear_complaint(&self, _addr: String) {}
+    /// Takes in that a caller cannot reach the node at that address. The number tells callers apart.
+    fn hear_complaint(&self, _addr: String, _caller: u64) {}
+
+    /// Takes the way to count the callers that commit here, which it weighs complaints against.
+    fn count_callers_by(&self, _attendance: Attendance) {}
 
     /// Takes in that its disk has brought back no group that had moved away.
     fn note_vouched(&self) {}

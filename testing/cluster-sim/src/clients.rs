@@ -173,6 +173,7 @@ impl Cluster {
         if self.nodes[node].is_secluded {
             return;
         }
+        self.nodes[node].callers.lock().heard.insert(at, self.world.now());
         let Some(store) = self.nodes[node].store() else { return self.hang_up(at, attempt) };
         let stream = store.stream();
         for (ticket, commit) in commits {

@@ -72,7 +72,7 @@ impl Cluster {
             Sickness::Loss => end - self.world.now(),
             Sickness::Seclusion => {
                 let (others, complaint) =
-                    (0..self.nodes.len(), || Input::Complaint(node.to_string()));
+                    (0..self.nodes.len(), || Input::Complaint(node.to_string(), 0));
                 others.filter(|&it| it != node).for_each(|it| self.deliver(it, complaint()));
                 ms(450)
             }

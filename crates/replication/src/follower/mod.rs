@@ -3,6 +3,7 @@
 mod silence;
 mod vitals;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
@@ -20,6 +21,9 @@ use crate::{NodeId, Output};
 
 /// How often to repeat that an image is needed.
 const IMAGE_REMINDER: Duration = Duration::from_secs(2);
+
+/// A caller that has lost its leader says so at least once in this time.
+const COMPLAINT_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Follower {
@@ -43,8 +47,9 @@ struct Term {
     leader_commit: u64,
     /// When it last asked on its observers' behalf.
     asked: Duration,
-    /// When it last passed a caller's complaint on.
+    /// When it last passed a caller's complaint on, and when each caller last made one.
     complained: Option<Duration>,
+    complainants: BTreeMap<u64, Duration>,
     /// What the leader had committed when it first sent this node for an image.
     dismissed_at: Option<Position>,
     image_asked: Option<Duration>,
@@ -258,11 +263,14 @@ impl Follower {
         debug_assert!(self.term.acknowledged <= self.term.matched, "only compared entries count");
     }
 
-    /// Tells the leader that a caller cannot reach it, once a heartbeat at most.
-    pub fn complain(&mut self, node: &mut Node, leader: NodeId) {
-        if self.term.complained.is_none_or(|at| node.now >= at + node.heartbeat()) {
-            self.term.complained = Some(node.now);
-            node.send(leader, Body::Complaint);
+    /// Tells the leader how many callers cannot reach it, once a heartbeat at most.
+    pub fn complain(&mut self, node: &mut Node, leader: NodeId, caller: u64) {
+        let Term { complained, complainants, .. } = &mut self.term;
+        complainants.insert(caller, node.now);
+        if complained.is_none_or(|at| node.now >= at + node.heartbeat()) {
+            *complained = Some(node.now);
+            complainants.retain(|_, at| node.now < *at + COMPLAINT_LASTS);
+            node.send(leader, Body::Complaint { others: complainants.len() as u32 - 1 });
         }
     }
 

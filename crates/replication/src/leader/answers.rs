@@ -28,12 +28,17 @@ impl Leader {
         }
     }
 
-    pub fn receive_ask(&mut self, node: &mut Node, reads: &mut Reads, ask: Ask) {
+    /// Takes an ask that reads wait for. Those that are the nodes' own are no use of the partition.
+    pub fn receive_reads(&mut self, node: &mut Node, reads: &mut Reads, ask: Ask, is_own: bool) {
+        self.uses += u64::from(!is_own && !node.members.only_stands_by(ask.node));
+        self.receive_ask(node, reads, ask);
+    }
+
+    fn receive_ask(&mut self, node: &mut Node, reads: &mut Reads, ask: Ask) {
         // An index means nothing to a node whose log has not been compared with this one.
         if self.followers.is_uncompared(ask.node) || node.members.seat(ask.node).is_none() {
             return;
         }
-        self.uses += u64::from(ask.urgent && !node.members.only_stands_by(ask.node));
         // Both were in this term after the read began, and they often make a quorum by themselves.
         let present = |id| id == node.me() || (id == ask.node && self.followers.counts(node, id));
         if self.may_answer(node) && node.members.is_quorum(present) {

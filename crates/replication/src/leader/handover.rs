@@ -66,7 +66,8 @@ impl Leader {
         if !self.serving || self.handover.is_some() {
             return probes.stop();
         }
-        let verdict = examination.judge(node, &self.followers, probes, self.uses);
+        let next_beat = self.rounds.next_beat();
+        let verdict = examination.judge(node, &self.followers, probes, self.uses, next_beat);
         let Some(Verdict { heir, reason, is_sick }) = verdict else { return };
         let is_fit =
             |&id: &NodeId| self.followers.can_inherit(node, id) && !self.followers.is_damaged(id);

@@ -19,7 +19,8 @@ use raft::eraftpb::Entry;
 use shardroot_store::{LogEntry, Result};
 
 pub(crate) use self::disk_watch::DiskWatch;
-pub(crate) use self::examination::Examination;
+pub use self::examination::Attendance;
+pub(crate) use self::examination::{Complaint, Examination};
 pub use self::followers::{FIRST_GEAR, TOP_GEAR};
 
 use self::changes::{Changes, Next};
@@ -36,6 +37,9 @@ use crate::reads::{Ask, Reads};
 use crate::{LEASE_WAIT, NodeId};
 
 const OWN_MEMBERS: &str = "a leader can read the membership that it wrote";
+
+/// So many bytes of commits count as one use, since an overloaded leader makes few batches.
+const BYTES_OF_A_USE: usize = 1 << 10;
 
 /// All that a node knows as a leader. It is dropped when the node stands down.
 pub(crate) struct Leader {
@@ -56,7 +60,7 @@ pub(crate) struct Leader {
     /// By then those from before the partition had standbys are.
     long_leases_end: Option<Duration>,
     is_one_copy_enough: bool,
-    /// Rises with each batch of commits, and each round of reads.
+    /// Rises with each batch of commits, and each round of callers' reads.
     uses: u64,
 }
 
@@ -140,8 +144,8 @@ impl Leader {
             Body::Rejected { index, hint } => {
                 self.followers.receive_ack(node, from, index, Some(hint))
             }
-            Body::Ask { ticket } => {
-                self.receive_ask(node, reads, Ask { node: from, ticket, urgent: true })
+            Body::Ask { ticket, is_own } => {
+                self.receive_reads(node, reads, Ask { node: from, ticket, urgent: true }, is_own)
             }
             _ => {}
         }
@@ -188,9 +192,10 @@ impl Leader {
         let Some(first) = entries.first() else { return };
         let next = (node.raft.term, node.raft.raft_log.last_index() + 1);
         assert_eq!((first.term, first.index), next, "the store and Raft number entries alike");
+        let bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
+        self.uses += 1 + (bytes / BYTES_OF_A_USE) as u64;
         assert!(node.raft.append_entry(&mut entries), "Raft was given no limit");
         node.settle_entries();
-        self.uses += 1;
         self.followers.note_proposed(node.raft.raft_log.last_index(), node.now);
         if node.reread_members(&entries).expect(OWN_MEMBERS) {
             node.log().set_votes_alone(node.votes_alone());

@@ -58,6 +58,11 @@ impl Rounds {
         self.sent
     }
 
+    /// When the next regular round is due.
+    pub fn next_beat(&self) -> Duration {
+        self.next_beat
+    }
+
     /// When the next round is due, unless an echo comes first.
     pub fn next_due(&self) -> Duration {
         self.hurried_at().map_or(self.next_beat, |hurried| hurried.min(self.next_beat))

@@ -9,11 +9,12 @@ use shardroot_store::Bytes;
 use super::Replica;
 use crate::election::{Bid, Grant, is_voided_by_restart};
 use crate::follower::Append;
+use crate::leader::Complaint;
 use crate::message::{Body, Envelope, Hello, Round};
 use crate::node::Node;
 use crate::node::epoch::era;
 use crate::peers::Met;
-use crate::probes::other_voters;
+use crate::probes::{Excuse, other_voters};
 use crate::{Listing, Message, NodeId};
 
 impl Replica {
@@ -83,7 +84,10 @@ impl Replica {
             Body::Probed { due, findings } => {
                 examination.receive(node, probes, from, (due, findings))
             }
-            Body::Complaint => examination.hear_complaint(from, node.now),
+            Body::Complaint { others } => {
+                let callers = others.saturating_add(1);
+                examination.hear_complaint(Complaint { follower: from, callers, at: node.now })
+            }
             body => leader.receive(node, reads, from, body),
         }
     }
@@ -124,19 +128,19 @@ impl Replica {
                 self.probes.answer(node, from, (due, is_examined), is_home, is_convalescent);
             }
             Body::Probed { due, findings } => {
-                _ = self.probes.receive(node.now, from, (due, findings), false)
+                _ = self.probes.receive(node.now, from, (due, findings), Excuse::None)
             }
             _ => {}
         }
     }
 
-    /// Tells the leader, if it is the node at `address` that a caller cannot reach.
-    pub(super) fn pass_complaint_on(&mut self, address: &str) {
+    /// Tells the leader, if it is the node at `address` that `caller` cannot reach.
+    pub(super) fn pass_complaint_on(&mut self, address: &str, caller: u64) {
         let leader = self.standing().leading_member().filter(|it| it.address == address);
         if let Some(leader) =
             leader.filter(|_| self.leader.is_none() && other_voters(&self.node).is_some())
         {
-            self.follower.complain(&mut self.node, leader.id);
+            self.follower.complain(&mut self.node, leader.id, caller);
         }
     }
 

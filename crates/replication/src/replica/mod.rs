@@ -20,7 +20,7 @@ use crate::election::doubt::has_a_suspect_voter;
 use crate::election::{Doubt, Election};
 use crate::follower::Follower;
 use crate::inquiry::Inquiry;
-use crate::leader::{DiskWatch, Examination, Leader};
+use crate::leader::{Attendance, DiskWatch, Examination, Leader};
 use crate::log::Position;
 use crate::message::Body;
 use crate::node::{Inbox, Node, Opened, open_store};
@@ -151,6 +151,11 @@ impl Replica {
         self.examination.are_syncs_quick = are_syncs_quick;
     }
 
+    /// Says how to count the callers that commit here. While enough do, others' complaints move no leader.
+    pub fn count_callers_by(&mut self, attendance: Attendance) {
+        self.examination.attendance = Some(attendance);
+    }
+
     /// Whether the leader is being examined, so that the next two calls are of use.
     pub fn is_examining(&self) -> bool {
         match self.leader {
@@ -173,7 +178,11 @@ impl Replica {
     pub fn handle(&mut self, input: Input) {
         self.read_clock();
         match input {
-            Input::Read(reply) => self.read(reply),
+            Input::Read(reply) => {
+                self.read(reply);
+                self.reads.note_caller();
+            }
+            Input::OwnRead(reply) => self.read(reply),
             Input::Request(request, reply) => self.request(request, reply),
             Input::Fetching(fetcher, reply) => {
                 let has_leader = self.known_leader().is_some();
@@ -184,7 +193,7 @@ impl Replica {
             _ if self.node.failure.is_some() => {}
             Input::Message(message) => self.receive(message),
             Input::HungUp(address) => self.peer_hung_up(&address),
-            Input::Complaint(address) => self.pass_complaint_on(&address),
+            Input::Complaint(address, caller) => self.pass_complaint_on(&address, caller),
             Input::Unseated(id) => self.node.peers.note_unseated(id, self.node.now),
             Input::Stranger(stranger) => self.node.peers.refuse(stranger, self.node.now),
             Input::Internal(internal) if internal.incarnation != self.node.incarnation => {}
@@ -378,10 +387,10 @@ impl Replica {
         if let Some(id) = self.known_leader()
             && let Some(ticket) = self.reads.ask_if_due(&self.node, id)
         {
-            let own = Ask { node: id, ticket, urgent: true };
+            let (ask, is_own) = (Ask { node: id, ticket, urgent: true }, self.reads.are_own());
             match &mut self.leader {
-                Some(leader) => leader.receive_ask(&mut self.node, &mut self.reads, own),
-                None => self.node.send(id, Body::Ask { ticket }),
+                Some(leader) => leader.receive_reads(&mut self.node, &mut self.reads, ask, is_own),
+                None => self.node.send(id, Body::Ask { ticket, is_own }),
             }
         }
         self.finish_reads();

@@ -64,7 +64,7 @@ impl Saved {
         let (replica, (sender, passed)) = (self.service.replica.clone(), oneshot::channel());
         let skew = self.skew.clone();
         self.runtime.spawn(async move {
-            let passed = replica.read_barrier().await;
+            let passed = replica.own_barrier().await;
             if passed.is_ok()
                 && let Some(lead) = replica.leaders_clock_lead().await
             {

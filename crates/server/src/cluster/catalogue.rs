@@ -133,7 +133,7 @@ pub(super) async fn pass_on(shared: &Shared, call: pb::PoolCall) -> Result<pb::P
         sleep(HEAD_START).await;
         loop {
             sleep(HEAD_START).await;
-            shared.inbox()?.post(Input::Complaint(leader.to_string()));
+            shared.inbox()?.post(Input::Complaint(leader.to_string(), 0));
         }
     };
     tokio::select! {
@@ -211,7 +211,7 @@ async fn current_store(shared: &Shared) -> Result<Store, Status> {
     if let Some(dispute) = shared.dispute() {
         return Err(Status::failed_precondition(dispute));
     }
-    shared.inbox()?.read_barrier().await.map_err(refusal_status)?;
+    shared.inbox()?.ask(Input::OwnRead).await.map_err(refusal_status)?;
     let store = shared.view.borrow().serving().cloned();
     store.ok_or_else(|| Status::unavailable("it has stopped serving"))
 }

@@ -77,10 +77,6 @@ impl Inbox {
         let _ = self.0.send(Event::Closed(link));
     }
 
-    pub async fn read_barrier(&self) -> Result<(), Refusal> {
-        self.ask(Input::Read).await
-    }
-
     pub fn coming_barrier(&self) -> Option<Barrier> {
         self.1.join()
     }
@@ -124,11 +120,15 @@ impl Driver {
         let env = shared.env.clone();
         let poster = inbox.clone();
         let post = move |input| poster.post(input);
-        let replica = blocking(move || match enrolled {
+        let mut replica = blocking(move || match enrolled {
             Some(store) => Replica::adopt(env, store, config, post),
             None => Replica::open(env, options, config, post),
         })
         .await?;
+        let counter = shared.clone();
+        replica.count_callers_by(Arc::new(move |span| {
+            counter.attendance.get().map_or(0, |count| count(span))
+        }));
         // It is open again with no repair if a fetch failed, or the disk did.
         shared.damage.lock().values().for_each(|error| replica.store().report_damage(error));
         let (links, standing_by) = (Links::new(shared.clone(), seat.clone()), shared.standing_by());

@@ -56,9 +56,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use futures_util::stream::{self, BoxStream};
 use shardroot_control::claims::Claims;
 use shardroot_control::regions;
-use shardroot_replication::{Freshness, Input, Process};
+use shardroot_replication::{Attendance, Freshness, Input, Process, Reply};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::{Error, Head, Level, Levels, Options, Result, ShardId, Store, watermark};
@@ -132,6 +133,8 @@ struct Shared {
     /// The damaged shards of the store that was last open, until an image repairs them.
     damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
     backup_to: SetOnce<String>,
+    /// See [`Replica::count_callers_by`].
+    attendance: SetOnce<Attendance>,
     /// See [`Replica::note_vouched`].
     vouched: SetOnce<()>,
     /// See [`Replica::note_backup_fault`].
@@ -173,6 +176,7 @@ impl Member {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
             backup_to: SetOnce::new(),
+            attendance: SetOnce::new(),
             vouched: SetOnce::new(),
             backup_fault: Default::default(),
             founding: RwLock::default(),
@@ -217,6 +221,16 @@ impl Member {
     /// Whether it serves a store that is no replica.
     fn is_alone(&self) -> bool {
         self.0.view.borrow().is_alone()
+    }
+
+    async fn barrier(&self, read: fn(Reply<()>) -> Input) -> Result<(), String> {
+        if let Some(dispute) = self.0.dispute() {
+            return Err(dispute.into());
+        } else if self.is_alone() {
+            return Ok(());
+        }
+        let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
+        inbox.ask(read).await.map_err(|refusal| refusal.to_string())
     }
 
     /// Whether it saves commits with no peer's help, and so has no peer to leave its callers to.
@@ -277,14 +291,18 @@ impl Replica for Member {
         self.0.view.borrow().standing.clone()
     }
 
+    fn changes(&self) -> BoxStream<'static, ()> {
+        Box::pin(stream::unfold(self.0.view.subscribe(), async |mut views| {
+            views.changed().await.ok().map(|()| ((), views))
+        }))
+    }
+
     async fn read_barrier(&self) -> Result<(), String> {
-        if let Some(dispute) = self.0.dispute() {
-            return Err(dispute.into());
-        } else if self.is_alone() {
-            return Ok(());
-        }
-        let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
-        inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
+        self.barrier(Input::Read).await
+    }
+
+    async fn own_barrier(&self) -> Result<(), String> {
+        self.barrier(Input::OwnRead).await
     }
 
     fn coming_barrier(&self) -> Option<crate::replica::Barrier> {
@@ -357,8 +375,14 @@ impl Replica for Member {
         if self.0.seat.initialized() { *self.0.map.digest.borrow() } else { 0 }
     }
 
-    fn hear_complaint(&self, addr: String) {
-        self.0.inbox().into_iter().for_each(|inbox| inbox.post(Input::Complaint(addr.clone())));
+    fn hear_complaint(&self, addr: String, caller: u64) {
+        if let Ok(inbox) = self.0.inbox() {
+            inbox.post(Input::Complaint(addr, caller));
+        }
+    }
+
+    fn count_callers_by(&self, attendance: Attendance) {
+        self.0.attendance.set(attendance).ok();
     }
 
     fn note_vouched(&self) {

@@ -40,7 +40,7 @@ impl Service {
             self.await_vouching().await?;
         }
         if !ask.writes() {
-            let barrier = self.replica.read_barrier().await;
+            let barrier = self.replica.own_barrier().await;
             barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
         }
         let store = self.serving(header)?;

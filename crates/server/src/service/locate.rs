@@ -6,6 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
 use parking_lot::Mutex;
 use shardroot_wire::pb;
 use tokio::sync::watch;
@@ -16,8 +18,9 @@ use crate::net::Who;
 
 /// The longest that a call is held.
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
-/// How often the node looks at itself while any call is held, however many are.
-const LOOK_GAP: Duration = Duration::from_millis(2);
+/// While any call is held, the node looks at itself when its replica has changed, and this often.
+/// Nothing announces that a leader's fence has moved, or that its directory is gone.
+const LOOK_GAP: Duration = Duration::from_millis(500);
 /// How long the news that a node has stopped serving is kept back. In an election better news is
 /// about to come, and each caller would only ask again, and miss it while it paused.
 const INTERREGNUM: Duration = Duration::from_millis(100);
@@ -34,7 +37,7 @@ impl Service {
     ) -> pb::NodeInfo {
         // No node can check a complaint, and an election ends every tenant's `born`.
         if !request.unreached.is_empty() && who.may_write_all() {
-            self.replica.hear_complaint(request.unreached);
+            self.replica.hear_complaint(request.unreached, self.shares.number_of(who.origin()));
         }
         if let Some(known) = request.known.map(gist) {
             let hold = Duration::from_millis(request.hold_ms.into()).min(LONGEST_HOLD);
@@ -51,24 +54,34 @@ impl Service {
     }
 
     fn follow_self(self: &Arc<Self>) -> watch::Receiver<pb::NodeInfo> {
-        let now = gist(self.info());
         let mut mirror = self.mirror.0.lock();
         let sender = mirror.get_or_insert_with(|| {
-            tokio::spawn(self.clone().look_while_wanted());
-            watch::Sender::new(now)
+            tokio::spawn(self.clone().look_while_wanted(self.replica.changes()));
+            watch::Sender::default()
         });
+        // Its caller may know of a later state than the last look saw, and would take that for news.
+        self.look(sender);
         sender.subscribe()
     }
 
-    async fn look_while_wanted(self: Arc<Self>) {
+    /// The mirror is locked, so that no earlier look overwrites a later one.
+    fn look(&self, mirror: &watch::Sender<pb::NodeInfo>) {
+        let now = gist(self.info());
+        mirror.send_if_modified(|seen| std::mem::replace(seen, now) != *seen);
+    }
+
+    async fn look_while_wanted(self: Arc<Self>, mut changes: BoxStream<'static, ()>) {
         loop {
-            sleep(LOOK_GAP).await;
-            let now = gist(self.info());
+            tokio::select! {
+                Some(()) = changes.next() => {}
+                () = self.stopping.cancelled() => {}
+                () = sleep(LOOK_GAP) => {}
+            }
             let mut mirror = self.mirror.0.lock();
             // Dropping the sender answers every held call, so none delays a stop.
             mirror.take_if(|sender| sender.is_closed() || self.stopping.is_cancelled());
             let Some(sender) = &*mirror else { return };
-            sender.send_if_modified(|seen| std::mem::replace(seen, now) != *seen);
+            self.look(sender);
         }
     }
 }

@@ -124,6 +124,18 @@ impl Shares {
         !(gate.small.is_empty() && gate.large.is_empty())
     }
 
+    /// How many origins have sent a commit within the last `span`.
+    pub fn origins_within(&self, span: Duration) -> u32 {
+        let (gate, now) = (self.gate.lock(), Instant::now());
+        let is_recent = |(Usage(used, at), _): &&(Usage, usize)| *used > 0.0 && now < *at + span;
+        gate.origins.values().filter(is_recent).count() as u32
+    }
+
+    /// Stands for `origin` on this node.
+    pub fn number_of(&self, origin: impl Hash) -> u64 {
+        self.origins.hash_one(origin)
+    }
+
     fn is_crowded(&self) -> bool {
         self.gate.lock().census.is_some()
     }

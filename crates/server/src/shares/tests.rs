@@ -326,3 +326,17 @@ async fn nothing_is_refused_to_a_loader_or_among_equal_groups_or_after_a_stall()
         assert!(fared.refused == 0.0 && fared.taken > 0.45, "{fared:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_origin_counts_once_and_only_while_it_commits() {
+    let shares = Shares::new();
+    let [first, twin, second, _silent] = [1, 1, 2, 3].map(|origin| shares.open(origin));
+    let span = Duration::from_secs(1);
+    for share in [&first, &twin, &second] {
+        share.join(1, 1 << 20).come().await;
+    }
+    assert_eq!(shares.origins_within(span), 2);
+    sleep(span).await;
+    second.join(1, 1 << 20).come().await;
+    assert_eq!(shares.origins_within(span), 1);
+}

@@ -81,8 +81,16 @@ async fn a_held_locate_ends_with_news_and_not_with_a_commit() {
     for number in 0..2 {
         let before = asked();
         trio.store.commit(numbered(number)).unwrap();
-        eventually("the node has looked", async || asked() > before + 3).await;
+        let has_looked = async || {
+            drop(trio.members[1].0.standing.lock());
+            asked() > before + 3
+        };
+        eventually("the node has looked", has_looked).await;
     }
+    // While nothing changes, it looks twice a second.
+    let (before, began) = (asked(), std::time::Instant::now());
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(asked() - before <= 2 + began.elapsed().as_millis() as usize / 500);
     trio.elect(2, 2, &[1]);
     assert_eq!(held.await.unwrap().unwrap().into_inner().leader, trio.proxy(2).addr);
 }

@@ -113,7 +113,7 @@ impl Replica for Listening {
         Ok(())
     }
 
-    fn hear_complaint(&self, addr: String) {
+    fn hear_complaint(&self, addr: String, _: u64) {
         self.0.lock().push(addr);
     }
 }

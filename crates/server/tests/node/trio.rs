@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-use parking_lot::Mutex;
+use futures_util::stream::{self, BoxStream};
+use parking_lot::{Mutex, MutexGuard};
 use shardroot_client::{Client, Config};
 use shardroot_server::{Listener, Node, Replica, Standing};
 use shardroot_store::{Options, Store};
 use shardroot_wire::pb::{self, Role};
 use tempfile::TempDir;
+use tokio::sync::watch;
 
 use crate::proxy::Proxy;
 use crate::support::{loopback, open_store};
@@ -16,7 +18,7 @@ use crate::support::{loopback, open_store};
 #[derive(Clone)]
 pub struct Puppet {
     pub store: Store,
-    pub standing: Arc<Mutex<Standing>>,
+    pub standing: Arc<Announced>,
     pub map: Arc<Mutex<pb::PartitionMap>>,
     pub barriers: Arc<AtomicUsize>,
     /// No barrier ends while this is held for writing.
@@ -27,6 +29,18 @@ pub struct Puppet {
     pub asked: Arc<AtomicUsize>,
 }
 
+/// A standing whose changes its node is told of.
+pub struct Announced(Mutex<Standing>, watch::Sender<()>);
+
+impl Announced {
+    /// The node looks once this is unlocked.
+    pub fn lock(&self) -> MutexGuard<'_, Standing> {
+        let standing = self.0.lock();
+        self.1.send_replace(());
+        standing
+    }
+}
+
 #[tonic::async_trait]
 impl Replica for Puppet {
     fn store(&self) -> Option<Store> {
@@ -35,7 +49,13 @@ impl Replica for Puppet {
 
     fn standing(&self) -> Standing {
         self.asked.fetch_add(1, SeqCst);
-        self.standing.lock().clone()
+        self.standing.0.lock().clone()
+    }
+
+    fn changes(&self) -> BoxStream<'static, ()> {
+        Box::pin(stream::unfold(self.standing.1.subscribe(), async |mut changes| {
+            changes.changed().await.ok().map(|()| ((), changes))
+        }))
     }
 
     async fn read_barrier(&self) -> Result<(), String> {
@@ -79,7 +99,8 @@ impl Trio {
             let addr = proxy.addr.as_str().into();
             let standing =
                 Standing { partition, addr, members: addrs.clone(), ..Default::default() };
-            let (standing, map) = (Arc::new(Mutex::new(standing)), map.clone());
+            let (standing, map) =
+                (Arc::new(Announced(standing.into(), <_>::default())), map.clone());
             let (barriers, behind, lags, asked) = Default::default();
             let store = store.clone();
             let puppet = Puppet { store, standing, map, barriers, behind, lags, asked };

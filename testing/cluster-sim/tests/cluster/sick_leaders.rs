@@ -125,10 +125,29 @@ fn nor_two_bad_moments() {
 fn nor_a_caller_that_cannot_reach_a_leader_which_others_use() {
     let (mut cluster, [leader, follower, _]) = loaded(0);
     for _ in 0..20 {
-        cluster.deliver(follower, Input::Complaint(leader.to_string()));
+        cluster.deliver(follower, Input::Complaint(leader.to_string(), 0));
         cluster.run_for(ms(250));
     }
     assert_eq!(elections(&cluster), 1);
+}
+
+/// Whether a leader stays whose commits fall to a trickle, while so many other callers complain.
+fn outlasts(complainants: u64) -> bool {
+    let (mut cluster, [leader, follower, _]) = loaded(0);
+    cluster.stop_clients();
+    cluster.add_client(ms(400));
+    for _ in 0..12 {
+        for caller in 0..complainants {
+            cluster.deliver(follower, Input::Complaint(leader.to_string(), caller));
+        }
+        cluster.run_for(ms(250));
+    }
+    elections(&cluster) == 1
+}
+
+#[test]
+fn nor_a_few_callers_beside_one_whose_commits_have_only_become_fewer() {
+    assert_eq!([1, 3, 4].map(outlasts), [true, true, false]);
 }
 
 /// Gives the leader and its followers those `powers`, and the leader an overload for `span`.
@@ -201,7 +220,7 @@ fn a_trouble_that_follows_the_leader_moves_it_less_and_less_often() {
     let mut cluster = Cluster::created(0);
     for _ in 0..600 {
         if let Some(leader) = cluster.leader() {
-            cluster.deliver((leader + 1) % 3, Input::Complaint(leader.to_string()));
+            cluster.deliver((leader + 1) % 3, Input::Complaint(leader.to_string(), 0));
         }
         cluster.run_for(ms(500));
     }
@@ -222,6 +241,59 @@ fn a_sound_partition_sends_few_probes_and_an_idle_one_none() {
     assert!(messages(&mut cluster) <= 80);
     cluster.run_for(ms(2000));
     assert!(messages(&mut cluster) <= 40);
+}
+
+/// How many messages the nodes send in `span`.
+fn messages_in(cluster: &mut Cluster, span: Duration) -> usize {
+    cluster.network.tape.clear();
+    cluster.run_for(span);
+    cluster.network.tape.len()
+}
+
+#[test]
+fn only_a_callers_read_is_a_use() {
+    for place in 0..2 {
+        let mut cluster = Cluster::created(0);
+        let node = (cluster.await_health() + place) % 3;
+        cluster.run_for(ms(4000));
+        assert_eq!(cluster.ask(node, Input::OwnRead), Ok(()));
+        cluster.run_for(ms(50));
+        assert!(messages_in(&mut cluster, ms(1000)) <= 40);
+        assert_eq!(cluster.ask(node, Input::Read), Ok(()));
+        assert!(messages_in(&mut cluster, ms(1000)) > 70);
+    }
+}
+
+/// A partition with a few commits a second, whose nodes have all had slow waits for 20 s.
+fn light_and_crowded(seed: u64) -> (Cluster, usize) {
+    let mut cluster = Cluster::created(seed);
+    let leader = cluster.await_health();
+    cluster.add_client(ms(400));
+    (0..3).for_each(|node| cluster.sicken(node, Sickness::Jitter, LONG));
+    cluster.run_for(ms(20_000));
+    (cluster, leader)
+}
+
+#[test]
+fn a_light_partition_on_crowded_machines_is_seldom_examined() {
+    let (mut cluster, _) = light_and_crowded(0);
+    // Examinations with no end would make over 600.
+    let each_second = messages_in(&mut cluster, ms(40_000)) / 40;
+    assert!(each_second < 300, "{each_second}");
+    assert_eq!(elections(&cluster), 1);
+}
+
+/// Its followers' slow waits excuse some of its pauses, as they would under any load.
+#[test]
+fn but_its_sick_leader_still_gives_way() {
+    for (sickness, limit) in [(Sickness::Starvation, ms(3000)), (Sickness::Pauses, ms(5000))] {
+        (0..sick_seeds()).into_par_iter().for_each(|seed| {
+            let (mut cluster, leader) = light_and_crowded(seed);
+            cluster.sicken(leader, sickness, LONG);
+            let took = await_heir(&mut cluster, leader);
+            assert!(took < limit, "{sickness:?}, seed {seed}: {took:?}");
+        });
+    }
 }
 
 /// Each node has a pause of up to 150 ms and a stall of up to 300, each every 5 s on average, and loses
@@ -305,7 +377,7 @@ fn a_leader_that_takes_no_connection_gives_way_to_its_callers_complaints() {
     let leader = cluster.await_health();
     cluster.network.walled.insert(leader);
     for _ in 0..20 {
-        cluster.deliver((leader + 1) % 3, Input::Complaint(leader.to_string()));
+        cluster.deliver((leader + 1) % 3, Input::Complaint(leader.to_string(), 0));
         cluster.run_for(ms(250));
     }
     assert!(cluster.leader().is_some_and(|it| it != leader));

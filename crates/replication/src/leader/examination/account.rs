@@ -47,6 +47,11 @@ impl Account {
         self.balance = (kept + change).clamp(-CREDIT, 1.5 * LIMIT);
     }
 
+    /// Whether it holds more than a short wait or two.
+    pub fn is_open(&self) -> bool {
+        self.balance >= LIMIT / 6.0
+    }
+
     pub fn is_overdrawn(&self) -> bool {
         self.balance >= LIMIT
     }

@@ -1,9 +1,12 @@
 //! Whether a leader's callers have lost it, though its peers have not.
 //!
 //! Only the callers know, so they tell the followers. One caller's bad cable must not move a leader
-//! that the rest are using, so their word counts only once most of the commits have stopped.
+//! that the rest are using. So their word counts only once most of the commits have stopped, and most
+//! of the callers complain. The first alone happens by chance where commits are few, and the second
+//! alone would let a few light callers outvote a gateway.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::NodeId;
@@ -18,11 +21,28 @@ const HALF_LIFE: Duration = Duration::from_secs(30);
 /// The commits have stopped at this share of that.
 const STOPPED: f64 = 0.25;
 
+/// More than this many must complain for each caller that still commits.
+const OUTNUMBERED: u32 = 3;
+
+/// A caller still commits if it has within a [`WINDOW`], or since the first complaint, up to this long ago.
+const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+
 /// Complaints must go on for this long, since one may be from before a pause of the whole partition.
 const LASTING: Duration = Duration::from_millis(400);
 
 /// They have ended after a gap of this long.
 const ENDED: Duration = Duration::from_secs(2);
+
+/// Says how many callers have sent this node a commit within a span.
+pub type Attendance = Arc<dyn Fn(Duration) -> u32 + Send + Sync>;
+
+/// A follower's word that so many callers cannot reach the leader.
+#[derive(Clone, Copy)]
+pub(crate) struct Complaint {
+    pub follower: NodeId,
+    pub callers: u32,
+    pub at: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct Callers {
@@ -31,8 +51,8 @@ pub(super) struct Callers {
     /// In bytes a second.
     rate: f64,
     usual: f64,
-    /// When the first and the last of a run of complaints came, and the follower that passed that on.
-    complaints: Option<(Duration, Duration, NodeId)>,
+    /// When a run of complaints began, and the last of them.
+    complaints: Option<(Duration, Complaint)>,
 }
 
 impl Callers {
@@ -53,9 +73,9 @@ impl Callers {
         self.samples.push_back((now, grown));
     }
 
-    pub fn complain(&mut self, follower: NodeId, now: Duration) {
-        let run = self.complaints.filter(|&(_, last, _)| now < last + ENDED);
-        self.complaints = Some((run.map_or(now, |(first, ..)| first), now, follower));
+    pub fn complain(&mut self, complaint: Complaint) {
+        let run = self.complaints.filter(|(_, last)| complaint.at < last.at + ENDED);
+        self.complaints = Some((run.map_or(complaint.at, |(first, _)| first), complaint));
     }
 
     pub fn forget_complaints(&mut self) {
@@ -63,9 +83,11 @@ impl Callers {
     }
 
     /// A follower that the callers reach, if they have lost this node.
-    pub fn heir(&self, now: Duration) -> Option<NodeId> {
-        let (first, last, follower) = self.complaints?;
-        let is_lasting = last >= first + LASTING && now < last + LASTING;
-        (is_lasting && self.rate <= STOPPED * self.usual).then_some(follower)
+    pub fn heir(&self, attendance: Option<&Attendance>, now: Duration) -> Option<NodeId> {
+        let (first, last) = self.complaints?;
+        let is_lasting = last.at >= first + LASTING && now < last.at + LASTING;
+        let span = (now - first).clamp(WINDOW, LONGEST_SILENCE);
+        let are_most = || last.callers > OUTNUMBERED * attendance.map_or(0, |count| count(span));
+        (is_lasting && self.rate <= STOPPED * self.usual && are_most()).then_some(last.follower)
     }
 }

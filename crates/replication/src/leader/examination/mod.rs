@@ -7,6 +7,7 @@
 
 mod account;
 mod callers;
+mod grounds;
 mod home;
 mod lag;
 mod starvation;
@@ -15,7 +16,10 @@ mod weakness;
 use std::time::Duration;
 
 use self::account::Account;
+pub use self::callers::Attendance;
 use self::callers::Callers;
+pub(crate) use self::callers::Complaint;
+use self::grounds::Grounds;
 use self::home::Home;
 use self::lag::Lag;
 use self::starvation::{Starvation, is_starved};
@@ -25,7 +29,7 @@ use super::patience::Patience;
 use crate::NodeId;
 use crate::message::Findings;
 use crate::node::Node;
-use crate::probes::{GAP, Probes, SLOW, other_voters};
+use crate::probes::{Excuse, GAP, Pace, Probes, SLOW, other_voters};
 
 /// How long an examination lasts after the last slow wait, and how long after its last use a
 /// partition counts as idle.
@@ -46,6 +50,8 @@ pub(crate) struct Examination {
     patience: Patience,
     /// See [`Replica::set_syncs_quick`](crate::Replica::set_syncs_quick).
     pub are_syncs_quick: bool,
+    /// See [`Replica::count_callers_by`](crate::Replica::count_callers_by).
+    pub attendance: Option<Attendance>,
 }
 
 /// What has been seen of one leader beside one pair of followers.
@@ -57,6 +63,9 @@ struct Reign {
     /// The leader's count of uses, and when that last rose.
     used: Option<(u64, Duration)>,
     examined_until: Duration,
+    grounds: Grounds,
+    /// A follower is being tried, to bring leadership home.
+    has_trial: bool,
     /// The entry that is being timed on its way to being saved, and since when.
     timed: Option<(u64, Duration)>,
     /// The harm on the way to each follower, against that between them.
@@ -114,9 +123,8 @@ impl Examination {
         self.patience.is_convalescent(now)
     }
 
-    /// A caller has told the follower `from` that it cannot reach this node.
-    pub fn hear_complaint(&mut self, from: NodeId, now: Duration) {
-        self.reign.callers.complain(from, now);
+    pub fn hear_complaint(&mut self, complaint: Complaint) {
+        self.reign.callers.complain(complaint);
     }
 
     /// Takes a follower's answer to a probe.
@@ -127,10 +135,17 @@ impl Examination {
         from: NodeId,
         answer: (Duration, Findings),
     ) {
-        let is_excused =
-            !self.is_under_way(node.now) || !self.reign.is_whole || self.is_overloaded(probes);
-        if probes.receive(node.now, from, answer, is_excused) {
-            self.reign.note_slow(node.now);
+        let is_under_way = self.is_under_way(node.now);
+        let excuse = if !is_under_way && !self.reign.has_trial && self.reign.grounds.is_in_debt() {
+            // The followers are not timing their own way, which might have made up for it.
+            Excuse::Any
+        } else if !is_under_way || !self.reign.is_whole || self.is_overloaded(probes) {
+            Excuse::Shared
+        } else {
+            Excuse::None
+        };
+        if let Some(since) = probes.receive(node.now, from, answer, excuse) {
+            self.reign.note_slow_probe(probes, since, node.now);
         }
     }
 
@@ -148,13 +163,14 @@ impl Examination {
         (most.0 - least.0 >= ROOMIER).then_some(least.1)
     }
 
-    /// Probes and times what is due. `uses` rises with each commit and read.
+    /// Probes and times what is due. `uses` rises with callers' commits and reads.
     pub fn judge(
         &mut self,
         node: &mut Node,
         followers: &Followers,
         probes: &mut Probes,
         uses: u64,
+        next_beat: Duration,
     ) -> Option<Verdict> {
         let is_following = |&id: &NodeId| followers.is_following(node, id);
         let Some(ids) = other_voters(node).filter(|ids| ids.iter().any(is_following)) else {
@@ -172,8 +188,10 @@ impl Examination {
         }
         let is_own_work = self.are_syncs_quick && self.is_overloaded(probes);
         let (reign, now) = (&mut self.reign, node.now);
-        reign.used.take_if(|(counted, _)| *counted != uses);
+        let before = reign.used.take_if(|(counted, _)| *counted != uses);
         reign.used.get_or_insert((uses, now));
+        let new_uses = before.map_or(0, |(counted, _)| uses - counted);
+        reign.grounds.enter(new_uses, reign.examined_until, now);
         let saved = node.log().bounds().saved_index;
         reign.time_commits(node, saved, probes);
         reign.is_whole = present.len() == ids.len();
@@ -185,15 +203,18 @@ impl Examination {
             reign.home = Home::default();
             None
         };
-        if on_trial.is_some() || now < reign.examined_until {
-            probes.send_if_due(node, present, GAP);
+        reign.has_trial = on_trial.is_some();
+        if reign.has_trial || now < reign.examined_until {
+            probes.send_if_due(node, present, Pace::Close);
         } else if reign.is_in_use(now) {
-            probes.send_if_due(node, present, node.heartbeat());
+            probes.send_if_due(node, present, Pace::WithBeat(next_beat));
         } else {
             probes.stop();
         }
         let weakness = reign.compare_cores(probes, present, now);
-        let sickness = reign.is_whole.then(|| reign.diagnose(probes, now)).flatten().or(weakness);
+        let attendance = self.attendance.as_ref();
+        let sickness = reign.is_whole.then(|| reign.diagnose(probes, attendance, now));
+        let sickness = sickness.flatten().or(weakness);
         let sickness = sickness.filter(|_| !self.patience.lasts(now));
         sickness.or_else(|| reign.try_home(probes, on_trial?, now))
     }
@@ -214,9 +235,26 @@ impl Reign {
         self.used.is_some_and(|(uses, at)| uses > 0 && now < at + SPAN)
     }
 
-    fn note_slow(&mut self, now: Duration) {
+    fn examine(&mut self, now: Duration) {
         if self.is_in_use(now) {
             self.examined_until = now + SPAN;
+        }
+    }
+
+    /// An examination that is not paid for goes on only while it finds something against the leader.
+    fn note_slow_probe(&mut self, probes: &Probes, since: Duration, now: Duration) {
+        let has_grounds = if !self.grounds.is_in_debt() {
+            true
+        } else if now < self.examined_until {
+            let pairs = [&self.ways, &self.stalls, &self.losses];
+            pairs.iter().any(|pair| pair.iter().all(Account::is_open))
+                || probes.cores.is_full
+                || is_starved(probes, self.followers)
+        } else {
+            self.grounds.suffice_with(since, now)
+        };
+        if has_grounds {
+            self.examine(now);
         }
     }
 
@@ -225,8 +263,9 @@ impl Reign {
         let log = &node.raft.raft_log;
         if let Some((_, since)) = self.timed.take_if(|(index, _)| saved >= *index) {
             let allowances = self.followers.map(|id| probes.way(id).map(|way| way.allowance()));
-            if node.now >= since + allowances.into_iter().flatten().min().unwrap_or(SLOW) {
-                self.note_slow(node.now);
+            let allowance = allowances.into_iter().flatten().min().unwrap_or(SLOW);
+            if node.now >= since + allowance && !self.grounds.is_in_debt() {
+                self.examine(node.now);
             }
         }
         if self.timed.is_none() && saved < log.last_index() {
@@ -244,7 +283,12 @@ impl Reign {
         }
     }
 
-    fn diagnose(&mut self, probes: &Probes, now: Duration) -> Option<Verdict> {
+    fn diagnose(
+        &mut self,
+        probes: &Probes,
+        attendance: Option<&Attendance>,
+        now: Duration,
+    ) -> Option<Verdict> {
         let sick = |heir, reason| Some(Verdict { heir, reason, is_sick: true });
         if self.starvation.is_proven(probes, self.followers, now) {
             sick(None, "other programs take its cores")
@@ -253,7 +297,7 @@ impl Reign {
         } else if self.disks.iter().any(Account::is_overdrawn) {
             sick(None, "its disk is far slower than its followers'")
         } else {
-            sick(Some(self.callers.heir(now)?), "its callers cannot reach it")
+            sick(Some(self.callers.heir(attendance, now)?), "its callers cannot reach it")
         }
     }
 
