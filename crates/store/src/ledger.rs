@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +36,7 @@ pub(crate) struct Ledger {
     unreturned: VecDeque<Record>,
     /// For each of those: when it was saved, and where the next record starts.
     arrivals: VecDeque<(Duration, Place)>,
+    listed: Listed,
     /// When the oldest root was saved that the catalog took in unreturned, until it has none.
     ahead_since: Option<Duration>,
     /// The last returned root's `seq`.
@@ -65,6 +67,38 @@ pub(crate) struct Ledger {
     verdict_order: VecDeque<((Bytes, u64), Seq)>,
 }
 
+/// How often `unreturned` lists the names of each hash. It has a listing for each commit of a crowd,
+/// and more the further the node falls behind, so a search for each new name would feed on itself.
+#[derive(Default)]
+struct Listed(HashMap<u64, usize, foldhash::fast::RandomState>);
+
+impl Listed {
+    fn hash(&self, name: &[u8]) -> u64 {
+        self.0.hasher().hash_one(name)
+    }
+
+    fn add(&mut self, record: &Record) {
+        for client in &record.summary.clients {
+            *self.0.entry(self.hash(&client.name)).or_default() += 1;
+        }
+    }
+
+    fn remove(&mut self, record: &Record) {
+        for client in &record.summary.clients {
+            let hash = self.hash(&client.name);
+            let count = self.0.get_mut(&hash).expect("its record was added");
+            *count -= 1;
+            if *count == 0 {
+                self.0.remove(&hash);
+            }
+        }
+    }
+
+    fn may_have(&self, name: &[u8]) -> bool {
+        self.0.contains_key(&self.hash(name))
+    }
+}
+
 struct Remembered {
     outcome: Outcome,
     digest: Digest,
@@ -82,6 +116,7 @@ impl Ledger {
             last_compaction: catalog.written().map(|it| it.1.compaction.index).max().unwrap_or(0),
             catalog,
             unreturned: VecDeque::new(),
+            listed: Listed::default(),
             arrivals: VecDeque::new(),
             inherited,
             answering: None,
@@ -135,6 +170,7 @@ impl Ledger {
             self.last_compaction = record.header.index;
         }
         self.arrivals.push_back((at, record.position().end));
+        self.listed.add(&record);
         self.unreturned.push_back(record);
     }
 
@@ -232,6 +268,7 @@ impl Ledger {
             };
             let (at, end) = self.arrivals.pop_front().expect("each record has one");
             self.ahead_since.get_or_insert(at);
+            self.listed.remove(&record);
             self.catalog.apply(&record);
             self.catalog.overview.position.end = end;
             self.log_bytes += record.extent.len;
@@ -342,7 +379,8 @@ impl Ledger {
     /// The highest number that a record says `client` has used, if it is remembered.
     pub fn highest(&self, client: &[u8]) -> Option<u64> {
         let mut listed = self.unreturned.iter().flat_map(|record| &record.summary.clients);
-        let latest = listed.rfind(|listed| listed.name == client);
+        let find = || listed.rfind(|listed| listed.name == client);
+        let latest = self.listed.may_have(client).then(find).flatten();
         latest.map(ClientCommits::highest).or_else(|| self.table_of(client).highest(client))
     }
 

@@ -4,7 +4,7 @@
 //! answered *unknown*, never run again and never called refused. A new client must not be taken for
 //! a dropped one. One that sends `since` proves that itself; the others leave [`Traces`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -42,8 +42,19 @@ pub struct Clients {
     counts: [usize; 2],
     /// How much of the limits applies. It is not stored: copies may differ, since forgetting is safe.
     pub(crate) quarters: usize,
+    /// For each kind, as in `counts`. It is not stored either.
+    silent: [Silent; 2],
     /// What is left of the clients that were dropped.
     pub traces: Traces,
+}
+
+/// The clients that are the next to be dropped.
+#[derive(Clone, Default)]
+struct Silent {
+    /// The greatest `last_seq` and name among them. One that speaks again is no longer among them.
+    through: (Seq, Bytes),
+    /// The copies that still have them.
+    copies: BTreeSet<Option<u32>>,
 }
 
 /// One client's saved commits.
@@ -94,7 +105,8 @@ impl Clients {
             receipts += client.receipts.len();
             counts[usize::from(client.transient)] += 1;
         }
-        Self { pages, receipts, counts, quarters: QUARTERS, traces: Traces::default() }
+        let (silent, traces) = Default::default();
+        Self { pages, receipts, counts, quarters: QUARTERS, silent, traces }
     }
 
     /// From the next batch on, keeps no more than a memory `budget` has room for.
@@ -170,7 +182,9 @@ impl Clients {
             [CLIENTS[0], ALL_RECEIPTS].map(|all| all / QUARTERS * self.quarters);
         for (kind, most) in [named, CLIENTS[1]].into_iter().enumerate() {
             // Until the next commit, no `since` could reach the `last_seq` of a client dropped here.
-            if self.counts[kind] > most && summary.commits > 0 {
+            let mut goes_on = !self.silent[kind].copies.is_empty();
+            while (std::mem::take(&mut goes_on) || self.counts[kind] > most) && summary.commits > 0
+            {
                 self.shed_clients(kind, most, summary.head.seq, forgotten);
             }
         }
@@ -179,24 +193,48 @@ impl Clients {
         }
     }
 
-    /// Drops the clients of a crowded kind, the longest silent first. It frees an eighth of the
-    /// limit, so it runs rarely.
+    /// A crowded kind loses an eighth of its limit, the longest silent first. This drops one copy's part
+    /// of those, and the next batches the others'. Every commit waits for it, and a pool has a name
+    /// for each client in each copy: journal/commits/many-names.md.
     fn shed_clients(&mut self, kind: usize, most: usize, seq: Seq, forgotten: &mut Forgotten) {
-        let of_kind = self.all().filter(|(_, client)| usize::from(client.transient) == kind);
-        let mut by_age = Vec::from_iter(of_kind.map(|(name, it)| (it.last_seq, name.clone())));
-        by_age.sort_unstable();
-        by_age.truncate(self.counts[kind] - most / 8 * 7);
-        let mut traces = BTreeMap::<_, Vec<_>>::new();
-        for (last_seq, name) in by_age {
+        if self.silent[kind].copies.is_empty() {
+            self.silent[kind] = self.longest_silent(kind, self.counts[kind] - most / 8 * 7);
+        }
+        let Silent { through: (last, last_name), copies } = &mut self.silent[kind];
+        let (copy, last, last_name) = (copies.pop_first().flatten(), *last, last_name.clone());
+        let is_silent = |&(name, it): &(&Bytes, &Client)| {
+            (it.last_seq, name) <= (last, &last_name)
+                && usize::from(it.transient) == kind
+                && Scope::split(name).0 == copy
+        };
+        let all: Box<dyn Iterator<Item = _>> = match copy {
+            Some(copy) => Box::new(self.of_copy(copy)),
+            None => Box::new(self.all().map(|(name, client)| (name, &**client))),
+        };
+        let mut traces = Vec::new();
+        for name in Vec::from_iter(all.filter(is_silent).map(|(name, _)| name.clone())) {
             let client = self.remove(&name).expect("it was just listed");
             if client.transient {
-                forgotten.last_seq = forgotten.last_seq.max(last_seq);
+                forgotten.last_seq = forgotten.last_seq.max(client.last_seq);
             } else {
-                let (copy, name) = Scope::split(&name);
-                traces.entry(copy).or_default().push(Trace::new(name, client.highest));
+                traces.push(Trace::new(Scope::split(&name).1, client.highest));
             }
         }
-        traces.into_iter().for_each(|(copy, traces)| self.traces.add_at(seq, copy, traces));
+        self.traces.add_at(seq, copy, traces);
+    }
+
+    /// So many of a `kind`. It reads the whole table, so they must be a good part of that.
+    fn longest_silent(&self, kind: usize, count: usize) -> Silent {
+        let (mut by_age, mut fetched) = (Vec::with_capacity(self.counts[kind]), Vec::new());
+        for page in self.pages.iter().flatten() {
+            // Apart from the walk, the processor can fetch many clients at once.
+            fetched.extend(page.iter().map(|(name, client)| (name, &**client)));
+            let of_kind = fetched.drain(..).filter(|(_, it)| usize::from(it.transient) == kind);
+            by_age.extend(of_kind.map(|(name, it)| (it.last_seq, name)));
+        }
+        let (_, &mut (last, name), _) = by_age.select_nth_unstable(count - 1);
+        let copies = Vec::from_iter(by_age[..count].iter().map(|(_, name)| Scope::split(name).0));
+        Silent { through: (last, name.clone()), copies: copies.into_iter().collect() }
     }
 
     /// Frees an eighth of the receipts' limit, the oldest first. Each client keeps its last, so that
@@ -333,6 +371,31 @@ mod tests {
         assert!(clients.would_remember(&id(1, 6), &forgotten));
         save(&mut clients, &mut forgotten, 200_000, &id(1, 6));
         assert!(!clients.would_remember(&id(1, 5), &forgotten));
+    }
+
+    #[test]
+    fn a_crowd_in_many_copies_is_dropped_a_little_at_a_time_and_only_while_it_is_silent() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        clients.fit(0);
+        let most = CLIENTS[0] / QUARTERS;
+        let id = |name: Seq, number| {
+            Identity::new(Scope::name(1 + name as u32 % 64, &(name / 64).to_be_bytes()), number)
+        };
+        let (first_shed, last) = (most as Seq + 1, 3 * most as Seq);
+        for seq in 1..last {
+            let before = clients.counts[0];
+            // This name is among the longest silent, and speaks before its copy's turn.
+            let name = if seq == first_shed + 1 { 63 } else { seq };
+            save(&mut clients, &mut forgotten, seq, &id(name, seq));
+            assert!((before.saturating_sub(most / 256)..=most).contains(&clients.counts[0]));
+            let is_kept = |name| clients.highest(&id(name, 0).client).is_some();
+            assert!(!(63..first_shed + most as Seq / 2).contains(&seq) || is_kept(63));
+        }
+        for seq in (1..last).filter(|&seq| seq != 63 && seq != first_shed + 1) {
+            let (id, is_recent) = (id(seq, seq), seq > last - most as Seq / 4 * 3);
+            let is_unknown = !is_recent && !clients.would_remember(&id, &forgotten);
+            assert!(clients.receipt(&id).is_some() || is_unknown, "{seq}");
+        }
     }
 
     #[test]

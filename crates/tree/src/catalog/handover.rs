@@ -165,7 +165,7 @@ impl Clients {
         clients
     }
 
-    fn of_copy(&self, copy: u32) -> impl Iterator<Item = (&Bytes, &Client)> {
+    pub(super) fn of_copy(&self, copy: u32) -> impl Iterator<Item = (&Bytes, &Client)> {
         let prefix = Scope::name(copy, b"");
         self.pages().iter().flatten().flat_map(move |page| {
             let (prefix, from_there) = (prefix.clone(), page.range(prefix.clone()..));
