@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_types::limits;
-use shardroot_wire::{EncodedQuery, QueryBatch, pb, query_stream};
+use shardroot_wire::{EncodedQuery, QueryBatch, pb};
 use tokio::time::Instant;
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status};
 
-use crate::lane::{Lane, Opening, TICK, Traffic};
+use crate::lane::{Lane, TICK, Traffic};
 use crate::readers::Readers;
 use crate::route::{Node, Route};
 use crate::spread::WAIT_SLACK;
@@ -156,15 +155,6 @@ impl Traffic for Queries {
     const DRAINS: bool = false;
     // A late answer is of little use, and a refused read is safe to ask again.
     const HASTE: u32 = 2;
-
-    fn open(
-        &self,
-        _: &Route,
-        node: &Node,
-        batches: ReceiverStream<QueryBatch>,
-    ) -> Opening<pb::AnswerBatch> {
-        Box::pin(query_stream(node.line.channel.clone(), batches))
-    }
 
     fn first_tick(&self) -> Duration {
         if self.readers.is_some() { WAIT_SLACK } else { TICK }

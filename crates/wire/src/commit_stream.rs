@@ -4,18 +4,14 @@
 //! from another core was most of its work, so each caller encodes its own. Only the identity is
 //! left for later, since it changes from one sending to the next.
 
-use futures_util::stream::{self, Stream, StreamExt};
 use prost::Message;
 use prost::bytes::BufMut;
-use prost::encoding::{WireType, encode_key, encode_varint, message};
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len, message};
 use shardroot_types::{Commit, Seq};
-use tokio::sync::oneshot;
-use tonic::transport::Channel;
-use tonic::{Request, Response, Streaming};
 
 use crate::commit_batch::COMMITS;
-use crate::encoded::{Batch, Encoded, open};
-use crate::{Task, pb};
+use crate::encoded::{Batch, Encoded};
+use crate::pb;
 
 /// The field number of `Commit.id`.
 const ID: u32 = 1;
@@ -70,6 +66,10 @@ impl EncodedCommit {
     pub fn under(&self, tenure: Seq) -> Self {
         Self { id: self.id.clone(), rest: self.rest.under(tenure) }
     }
+
+    fn len(&self) -> usize {
+        self.id.as_ref().map_or(0, |id| message::encoded_len(ID, id)) + self.rest.len()
+    }
 }
 
 impl Batch for EncodedBatch {
@@ -78,29 +78,26 @@ impl Batch for EncodedBatch {
 
     fn encode(&self, out: &mut impl BufMut) {
         self.head.encode_raw(out);
-        for EncodedCommit { id, rest } in &self.commits {
-            let id_len = id.as_ref().map_or(0, |id| message::encoded_len(ID, id));
+        for commit @ EncodedCommit { id, rest } in &self.commits {
             encode_key(COMMITS, WireType::LengthDelimited, out);
-            encode_varint((id_len + rest.len()) as u64, out);
+            encode_varint(commit.len() as u64, out);
             id.iter().for_each(|id| message::encode(ID, id, out));
             rest.put(out);
         }
     }
-}
 
-/// Calls `Store.CommitStream`. With a `task`, no batch leaves before the node knows the stream.
-pub async fn commit_stream(
-    channel: Channel,
-    task: Option<Task>,
-    batches: impl Stream<Item = EncodedBatch> + Send + 'static,
-) -> tonic::Result<Response<Streaming<pb::OutcomeBatch>>> {
-    let Some(task) = task else { return open(channel, Request::new(batches)).await };
-    let (release, held) = oneshot::channel();
-    let mut request = Request::new(stream::once(held).flat_map(stream::iter).flatten());
-    task.put(request.metadata_mut());
-    let opened = open(channel, request).await?;
-    release.send(batches).ok();
-    Ok(opened)
+    fn encoded_len(&self) -> usize {
+        let field = |len: usize| key_len(COMMITS) + encoded_len_varint(len as u64) + len;
+        self.head.encoded_len() + self.commits.iter().map(|it| field(it.len())).sum::<usize>()
+    }
+
+    fn requests(&self) -> usize {
+        self.head.commits.len() + self.commits.len()
+    }
+
+    fn answered(answers: &pb::OutcomeBatch) -> usize {
+        answers.unsaved.len() + answers.saved.iter().map(|it| it.positions.len()).sum::<usize>()
+    }
 }
 
 #[cfg(test)]
@@ -121,7 +118,9 @@ mod tests {
         let expected =
             pb::CommitBatch { commits: commits.clone().map(Into::into).into(), ..head.clone() };
         let mut bytes = Vec::new();
-        EncodedBatch { head, commits: commits.map(Into::into).into() }.encode(&mut bytes);
+        let batch = EncodedBatch { head, commits: commits.map(Into::into).into() };
+        batch.encode(&mut bytes);
+        assert_eq!((batch.encoded_len(), batch.requests()), (bytes.len(), 4));
         assert_eq!(pb::CommitBatch::decode(&bytes[..]).unwrap(), expected);
     }
 }

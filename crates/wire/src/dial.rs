@@ -9,13 +9,16 @@ use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::time::sleep;
+use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::codegen::StdError;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
+use crate::direct::Connection;
 use crate::target::{
     BULK_PING_TIMEOUT, CONNECT_TIMEOUT, PING_AFTER, PING_TIMEOUT, Target, pinging,
 };
@@ -27,9 +30,24 @@ pub struct Line {
     /// The channel.
     pub channel: Channel,
     received: Arc<AtomicU64>,
-    clones: Arc<()>,
+    /// The channel's latest connection, if it can have direct calls. The line's clones share this.
+    connection: Arc<Latest>,
     /// With the certificate that was in use when it was dialled.
     tls: Option<Arc<(Tls, Arc<[u8]>)>>,
+}
+
+#[derive(Default)]
+struct Latest(Arc<Mutex<Option<Connection>>>);
+
+/// How a line finds out that its node has gone.
+#[derive(Clone)]
+enum Care {
+    /// It has no time limits.
+    None,
+    /// HTTP/2's library pings while any call is open.
+    Pings,
+    /// A [`Connection`] pings while an answer is overdue, with this patience. It ends at any cut.
+    Direct(Duration, Option<CancellationToken>),
 }
 
 /// Runs a channel's tasks until they are cut off.
@@ -46,13 +64,14 @@ impl Line {
     pub const FEEDS: usize = 16;
 
     /// As [`dial`], with lookups that other lines share. It also takes one of their [aliases](Names::aliases).
+    /// Its [calls](crate::Call) can be direct, and it pings only while an answer is overdue.
     pub fn dial(addr: &str, tls: Option<&Tls>, names: &Names) -> io::Result<Self> {
-        Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), identity)
+        Self::with(addr, tls, names, Care::Direct(PING_TIMEOUT, None), identity)
     }
 
     /// The same with no time limits, for a caller that judges for itself how long is too long.
     pub fn dial_untimed(addr: &str, tls: Option<&Tls>, names: &Names) -> io::Result<Self> {
-        Self::with(addr, tls, names, None, identity)
+        Self::with(addr, tls, names, Care::None, identity)
     }
 
     /// One for [`Line::FEEDS`] calls, any of which may leave a `window` of bytes unread while the others go on.
@@ -66,7 +85,7 @@ impl Line {
         let adjust = |it: Endpoint| {
             it.initial_stream_window_size(window).initial_connection_window_size(all)
         };
-        Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), adjust)
+        Self::with(addr, tls, names, Care::Pings, adjust)
     }
 
     /// One for an upload, behind which a ping may wait for `patience`. Dropping the guard closes its
@@ -78,8 +97,8 @@ impl Line {
         patience: Duration,
     ) -> io::Result<(Self, DropGuard)> {
         let cut = CancellationToken::new();
-        let adjust = |it: Endpoint| it.keep_alive_timeout(patience).executor(Tasks(cut.clone()));
-        let line = Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), adjust)?;
+        let adjust = |it: Endpoint| it.executor(Tasks(cut.clone()));
+        let line = Self::with(addr, tls, names, Care::Direct(patience, Some(cut.clone())), adjust)?;
         Ok((line, cut.drop_guard()))
     }
 
@@ -97,7 +116,7 @@ impl Line {
                 .keep_alive_timeout(BULK_PING_TIMEOUT)
                 .executor(Tasks(cut.clone()))
         };
-        let line = Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), adjust)?;
+        let line = Self::with(addr, tls, names, Care::Pings, adjust)?;
         let received = Arc::downgrade(&line.received);
         tokio::spawn(async move {
             // It counts its own pauses, since the node is not to blame while this side stands still.
@@ -120,7 +139,7 @@ impl Line {
 
     /// Whether it has a clone. A call that has only its channel does not count.
     pub fn is_shared(&self) -> bool {
-        Arc::strong_count(&self.clones) > 1
+        Arc::strong_count(&self.connection) > 1
     }
 
     /// Whether this side's certificate has been replaced. A connection keeps the role of the old one.
@@ -128,19 +147,24 @@ impl Line {
         self.tls.as_deref().is_some_and(|(tls, dialled)| tls.certificate() != *dialled)
     }
 
+    pub(crate) fn connection(&self) -> Option<Connection> {
+        self.connection.0.lock().clone()
+    }
+
     fn with(
         addr: &str,
         tls: Option<&Tls>,
         names: &Names,
-        limit: Option<Duration>,
+        care: Care,
         adjust: impl FnOnce(Endpoint) -> Endpoint,
     ) -> io::Result<Self> {
         let (target, received) =
             (Target::parse(Names::name_in(addr))?, Arc::<AtomicU64>::default());
-        let endpoint = adjust(match limit {
-            Some(_) => pinging(target.endpoint(), PING_TIMEOUT),
-            None => target.endpoint(),
+        let endpoint = adjust(match care {
+            Care::Pings => pinging(target.endpoint(), PING_TIMEOUT),
+            Care::None | Care::Direct(..) => target.endpoint(),
         });
+        let limit = (!matches!(care, Care::None)).then_some(CONNECT_TIMEOUT);
         // Its limit is shared among a name's addresses. The endpoint's own would cover the lookup
         // too, so that a slow name server would fail every attempt.
         let (names, addr) = (names.clone(), Arc::<str>::from(addr));
@@ -153,22 +177,37 @@ impl Line {
 
         let dialled = tls.map(|tls| Arc::new((tls.clone(), tls.certificate())));
         let (tls, counter) = (tls.cloned(), received.clone());
+        let connection = Arc::<Latest>::default();
+        let latest = connection.0.clone();
         let channel = endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
             let (tcp, tls, target, counter) =
                 (tcp.clone(), tls.clone(), target.clone(), counter.clone());
+            let (care, latest) = (care.clone(), latest.clone());
             async move {
                 let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Relaxed);
                 let socket = InspectReader::new(tcp.oneshot(uri).await?.into_inner(), count);
                 let limit = limit.map_or(Duration::MAX, |_| PING_TIMEOUT);
-                Ok::<_, StdError>(TokioIo::new(target.secure(socket, tls.as_ref(), limit).await?))
+                let socket = target.secure(socket, tls.as_ref(), limit).await?;
+                let Care::Direct(patience, cut) = care else {
+                    return Ok::<_, StdError>(TokioIo::new(Either::Left(socket)));
+                };
+                let (connection, http2) = Connection::to_node(socket, patience);
+                match cut {
+                    Some(cut) => {
+                        drop(tokio::spawn(cut.run_until_cancelled_owned(connection.drive(drop))))
+                    }
+                    None => drop(tokio::spawn(connection.drive(drop))),
+                }
+                *latest.lock() = Some(connection);
+                Ok(TokioIo::new(Either::Right(http2)))
             }
         }));
-        Ok(Self { channel, received, clones: Arc::default(), tls: dialled })
+        Ok(Self { channel, received, connection, tls: dialled })
     }
 }
 
 /// A channel to `addr`, which is `HOST:PORT`. It connects on first use and after each failure, and
 /// fails its calls once the node has been silent for four seconds. Call this within a runtime.
 pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    Ok(Line::dial(addr, tls, &Names::default())?.channel)
+    Ok(Line::with(addr, tls, &Names::default(), Care::Pings, identity)?.channel)
 }

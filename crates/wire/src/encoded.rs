@@ -60,12 +60,24 @@ impl Encoded {
     }
 }
 
-/// A message of the stream at `PATH`.
-pub(crate) trait Batch: Send + Sync + 'static {
+/// A message of a [`Call`](crate::Call).
+pub trait Batch: Send + Sync + 'static {
+    /// The call's path.
     const PATH: &str;
+    /// A message of its response.
     type Answers: Message + Default + 'static;
 
+    /// Appends its fields.
     fn encode(&self, out: &mut impl BufMut);
+
+    /// How many bytes those take.
+    fn encoded_len(&self) -> usize;
+
+    /// How many requests it has. Each gets one answer.
+    fn requests(&self) -> usize;
+
+    /// How many requests these answer.
+    fn answered(answers: &Self::Answers) -> usize;
 }
 
 pub(crate) async fn open<B: Batch>(

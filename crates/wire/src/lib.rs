@@ -3,12 +3,14 @@
 //! The protocol is defined in `proto/`. This crate adds conversions to and from the store's types.
 
 mod age;
+mod call;
 mod change_stream;
 mod codec;
 mod commit;
 mod commit_batch;
 mod commit_stream;
 mod dial;
+pub mod direct;
 mod encoded;
 mod feed;
 mod fields;
@@ -26,16 +28,18 @@ use shardroot_types::{Bytes, Head, Level, Levels, Root, limits};
 use tonic::Status;
 
 pub use age::Age;
+pub use call::Call;
 pub use change_stream::{ChangeStream, Counted};
 pub use codec::{check_length, decode};
 pub use commit::is_undecided;
 pub use commit_batch::{ReceivedBatch, Sender};
-pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
+pub use commit_stream::{EncodedBatch, EncodedCommit};
 pub use dial::{Line, dial};
+pub use encoded::Batch;
 pub use feed::{parse_positions, parse_site};
 pub use history::parse_cursor;
 pub use names::Names;
-pub use query_stream::{EncodedQuery, QueryBatch, query_stream};
+pub use query_stream::{EncodedQuery, QueryBatch};
 pub use status::{commit_status, status_of, trailers};
 pub use target::{
     BULK_PING_TIMEOUT, CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES,
@@ -58,6 +62,9 @@ pub const PROTOCOL_VERSION: u32 = 1;
 
 /// The largest request. It leaves room for the framing of the largest commit.
 pub const MAX_MESSAGE_BYTES: usize = limits::COMMIT_BYTES + (8 << 20);
+
+/// A message starts with a flag byte and its length, as gRPC has it.
+pub const PREFIX: usize = 5;
 
 /// Refuses a version other than ours. A caller that gives none, which reads as 0, is accepted.
 pub fn check_version(version: u32) -> Result<(), Status> {

@@ -4,11 +4,8 @@ use prost::Message;
 use prost::bytes::BufMut;
 use prost::encoding::{WireType, encode_key, encode_varint, uint64};
 use shardroot_types::{Group, Read, Seq};
-use tonic::codegen::tokio_stream::Stream;
-use tonic::transport::Channel;
-use tonic::{Response, Streaming};
 
-use crate::encoded::{Batch, Encoded, open};
+use crate::encoded::{Batch, Encoded};
 use crate::{pb, repeated};
 
 /// The field numbers of `ReadBatch.queries` and `Query.tag`.
@@ -19,8 +16,8 @@ const TAG: u32 = 1;
 #[derive(Clone)]
 pub struct EncodedQuery(Encoded);
 
-/// A [`pb::ReadBatch`].
-pub struct QueryBatch(Vec<u8>);
+/// A [`pb::ReadBatch`], and how many queries it has.
+pub struct QueryBatch(Vec<u8>, usize);
 
 impl EncodedQuery {
     /// Encodes `reads`.
@@ -46,7 +43,7 @@ impl EncodedQuery {
 impl QueryBatch {
     /// One with no queries.
     pub fn new(header: Option<pb::Header>) -> Self {
-        Self(pb::ReadBatch { header, queries: Vec::new() }.encode_to_vec())
+        Self(pb::ReadBatch { header, queries: Vec::new() }.encode_to_vec(), 0)
     }
 
     /// Adds a query.
@@ -55,6 +52,7 @@ impl QueryBatch {
         encode_varint((uint64::encoded_len(TAG, &tag) + rest.len()) as u64, &mut self.0);
         uint64::encode(TAG, &tag, &mut self.0);
         rest.put(&mut self.0);
+        self.1 += 1;
     }
 }
 
@@ -65,14 +63,18 @@ impl Batch for QueryBatch {
     fn encode(&self, out: &mut impl BufMut) {
         out.put_slice(&self.0);
     }
-}
 
-/// Calls `Store.ReadStream`.
-pub async fn query_stream(
-    channel: Channel,
-    batches: impl Stream<Item = QueryBatch> + Send + 'static,
-) -> tonic::Result<Response<Streaming<pb::AnswerBatch>>> {
-    open(channel, tonic::Request::new(batches)).await
+    fn encoded_len(&self) -> usize {
+        self.0.len()
+    }
+
+    fn requests(&self) -> usize {
+        self.1
+    }
+
+    fn answered(answers: &pb::AnswerBatch) -> usize {
+        answers.replies.len()
+    }
 }
 
 #[cfg(test)]

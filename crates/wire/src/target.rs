@@ -7,6 +7,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
+use tonic::codegen::http::HeaderValue;
 use tonic::transport::Endpoint;
 
 use crate::Tls;
@@ -53,9 +54,7 @@ impl Target {
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| invalid())?;
         let endpoint = Endpoint::from_shared(format!("http://{addr}"))
             .map_err(|_| invalid())?
-            // A node gives one process's connections one share. One of 0.5.0 also reads from this
-            // whether to require `born`, and how to answer `moved`.
-            .user_agent(format!("shardroot (pid {}) group-born", std::process::id()))
+            .user_agent(user_agent())
             .expect("it is plain text")
             .initial_stream_window_size(STREAM_WINDOW)
             .initial_connection_window_size(CONNECTION_WINDOW)
@@ -78,6 +77,13 @@ impl Target {
         let Some(tls) = tls else { return Ok(Either::Right(socket)) };
         Ok(Either::Left(timeout(limit, tls.connect(self.name.clone(), socket)).await??))
     }
+}
+
+/// A node gives one process's connections one share. One of 0.5.0 also reads from this
+/// whether to require `born`, and how to answer `moved`.
+pub(crate) fn user_agent() -> HeaderValue {
+    let text = format!("shardroot (pid {}) group-born", std::process::id());
+    text.try_into().expect("it is plain text")
 }
 
 /// `endpoint` with pings, which end a connection whose node has not answered one in `patience`.

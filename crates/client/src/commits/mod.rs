@@ -22,12 +22,11 @@ use std::time::Duration;
 
 use shardroot_wire::{EncodedBatch, EncodedCommit, Task, parse_root, pb};
 use tokio::time::Instant;
-use tokio_stream::wrappers::ReceiverStream;
 
 pub(crate) use self::caller::{Caller, Departures};
 pub(crate) use self::prepared::Prepared;
 use crate::identity::finding_out;
-use crate::lane::{Lane, Opening, SLOWEST_BYTES, TOO_FAST, Traffic};
+use crate::lane::{Lane, SLOWEST_BYTES, TOO_FAST, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
 use crate::{Bytes, Cause, Commit, CommitError, Error, Identity, Receipt, Result, Seq};
@@ -201,16 +200,10 @@ impl Traffic for Commits {
     // The new certificate may lack the role to ask how they ended.
     const DRAINS: bool = true;
 
-    fn open(
-        &self,
-        route: &Route,
-        node: &Node,
-        batches: ReceiverStream<EncodedBatch>,
-    ) -> Opening<pb::OutcomeBatch> {
+    fn task(&self, route: &Route) -> Option<Task> {
         // Only once for each leader, or two runs that are both alive would never let each other commit.
         let takes_over = self.answered_under != Some(self.under.1);
-        let task = route.fleet.task.get().map(|&id| Task { id, takes_over });
-        Box::pin(shardroot_wire::commit_stream(node.line.channel.clone(), task, batches))
+        route.fleet.task.get().map(|&id| Task { id, takes_over })
     }
 
     fn may_send(&mut self, request: &Request, window: &Window<Request>) -> bool {

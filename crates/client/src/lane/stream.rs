@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
-use shardroot_wire::trailers;
+use shardroot_wire::{Call, trailers};
 use tokio::task::coop;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tonic::Status;
 
-use super::call::Call;
 use super::overload::Backlog;
 use super::watch::{Alarm, Watch};
 use super::{Pump, TICK, Traffic};
@@ -45,7 +44,7 @@ struct Stream<'a, T: Traffic> {
     pause: &'a mut Backoff,
     /// After a fault nothing more is sent. The node answers what it took, and ends the stream.
     fault: Option<Error>,
-    call: Call<T>,
+    call: Call<T::Batch>,
     watch: Watch<'a>,
     /// Set while, and only while, the window holds a request.
     tick: Timer<'a>,
@@ -65,7 +64,7 @@ impl<T: Traffic> Pump<T> {
         self.window.rewind();
         self.traffic.restart(node, &mut self.window);
         self.release();
-        let call = Call::open(&self.traffic, route, node);
+        let call = Call::open(&node.line, self.traffic.task(route));
         let (tick, gathering) = (pin!(Fuse::terminated()), pin!(Fuse::terminated()));
         let mut stream = Stream {
             watch: Watch::new(route, node, self.want),

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use hyper::HeaderMap;
 use hyper::header::USER_AGENT;
+use shardroot_wire::direct::Windows;
 use shardroot_wire::{
     CONNECTION_WINDOW, FRAME_BYTES, Grants, PEER_FRAME_BYTES, STREAM_WINDOW, trailers,
 };
@@ -33,6 +34,8 @@ const FEWEST_CALLS: usize = 16;
 const SHARED_WINDOW: RangeInclusive<usize> = 4 << 20..=128 << 20;
 /// HTTP/2 allows no smaller window for a connection.
 const SMALLEST_WINDOW: usize = 64 << 10;
+/// Where the streams are direct, the gRPC calls beside them get one part in this many of a window.
+const BESIDE_DIRECT: usize = 16;
 const HEADER_BYTES: u32 = 16 << 10;
 /// How long a connection beyond the limit has to show that it is a peer's.
 const GRACE: Duration = Duration::from_millis(250);
@@ -62,6 +65,11 @@ pub(super) fn deny(who: &Who, metrics: &Metrics, request: &str, why: String) -> 
     // This tells it from a proxy's. An earlier attempt at a commit may still have applied.
     denial.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static("unknown"));
     denial
+}
+
+fn windows(share: usize) -> Windows {
+    let all = share.clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
+    Windows { call: STREAM_WINDOW.min(all / 2), all }
 }
 
 impl Caller {
@@ -116,7 +124,12 @@ impl Caller {
 
     /// Names its process. The project's clients put that one's id in `user-agent`.
     pub fn origin(&self, headers: &HeaderMap) -> impl Hash {
-        (self.who.origin(), headers.get(USER_AGENT))
+        // Their library adds its own name, but not to a direct call.
+        let agent = headers.get(USER_AGENT).map(|agent| match agent.to_str() {
+            Ok(text) => text.split_once(" tonic/").map_or(text, |it| it.0).as_bytes(),
+            Err(_) => agent.as_bytes(),
+        });
+        (self.who.origin(), agent)
     }
 
     pub fn share(&self, shares: &Arc<Shares>, headers: &HeaderMap) -> Share {
@@ -136,11 +149,22 @@ impl Caller {
 
     /// What a caller may send ahead is memory that the node holds while it pushes back, so the
     /// windows, and the calls, shrink as connections multiply. A peer's do not.
-    pub fn settings(&self, greeting: &Greeting, memory: u64) -> h2::server::Builder {
-        let is_peer = self.is_peer(greeting);
-        let among = if is_peer { 1 } else { self.open + 1 };
+    fn among(&self, greeting: &Greeting) -> usize {
+        if self.is_peer(greeting) { 1 } else { self.open + 1 }
+    }
+
+    /// For the calls that carry its commits and reads.
+    pub fn windows(&self, greeting: &Greeting, memory: u64) -> Windows {
         let shared = (memory as usize / 16).clamp(*SHARED_WINDOW.start(), *SHARED_WINDOW.end());
-        let window = (shared / among).clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
+        windows(shared / self.among(greeting))
+    }
+
+    pub fn settings(&self, greeting: &Greeting, memory: u64) -> h2::server::Builder {
+        let (is_peer, among) = (self.is_peer(greeting), self.among(greeting));
+        let mut given = self.windows(greeting, memory);
+        if greeting.asks_for_direct_calls() {
+            given = windows(given.all as usize / BESIDE_DIRECT);
+        }
         let mut settings = h2::server::Builder::new();
         settings
             .max_concurrent_streams((SHARED_CALLS / among).clamp(FEWEST_CALLS, MAX_CALLS) as u32)
@@ -148,9 +172,9 @@ impl Caller {
             .max_pending_accept_reset_streams(MAX_CALLS)
             // h2 never refunds the frames of a call that has ended. `paced` bounds those that it holds.
             .data_frame_budget(usize::MAX)
-            .initial_connection_window_size(window)
-            .initial_window_size(STREAM_WINDOW.min(window / 2))
-            .max_frame_size(if is_peer { PEER_FRAME_BYTES } else { FRAME_BYTES.min(window / 4) })
+            .initial_connection_window_size(given.all)
+            .initial_window_size(given.call)
+            .max_frame_size(if is_peer { PEER_FRAME_BYTES } else { FRAME_BYTES.min(given.all / 4) })
             .max_header_list_size(HEADER_BYTES);
         settings
     }

@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind};
 
-use shardroot_wire::PEER_STREAM_WINDOW;
+use shardroot_wire::{PEER_STREAM_WINDOW, direct};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use super::paced::{Heard, Paced};
@@ -38,9 +38,17 @@ impl Greeting {
 
     /// Whether it came from a node's [`Peers`](crate::Peers). Anyone can say so: it grants no access.
     pub fn is_a_peers(&self) -> bool {
-        let mut settings = self.0[PREFACE.len() + FRAME_HEADER..].chunks_exact(SETTING);
-        settings
+        self.settings()
             .any(|it| it[..2] == INITIAL_WINDOW_SIZE && it[2..] == PEER_STREAM_WINDOW.to_be_bytes())
+    }
+
+    /// Whether it asks for [direct](shardroot_wire::direct) calls.
+    pub fn asks_for_direct_calls(&self) -> bool {
+        self.settings().any(|it| it == direct::SETTING)
+    }
+
+    fn settings(&self) -> impl Iterator<Item = &[u8]> {
+        self.0[PREFACE.len() + FRAME_HEADER..].chunks_exact(SETTING)
     }
 
     /// `stream` as it was before the greeting was read from it, and [`Paced`].

@@ -7,34 +7,28 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use h2::server::{Connection, SendResponse};
-use h2::{Ping, PingPong, Reason, SendStream};
+use h2::{Reason, SendStream};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Buf};
 use hyper::{Request, Response};
+use shardroot_wire::direct;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::{sleep, timeout};
 
 use super::inflow::Inflow;
 use super::outgoing::Chunk;
 use super::paced::Heard;
+use super::silence::{Awake, silence};
 use crate::service::Single;
-
-/// A caller that is silent for one such period is pinged.
-const PING_PERIOD: Duration = Duration::from_secs(10);
-const PING_TIMEOUT: Duration = Duration::from_secs(30);
-/// A connection is looked at in each of those, so after longer the node has stood still. It then drops
-/// what waits unread, as it would a silent caller: a keyed commit there may have outlived its record.
-const LONGEST_NAP: Duration = Duration::from_secs(35);
 
 /// Runs `connection` to its end. Once `stop` completes, it takes no new calls.
 pub(super) async fn serve<F, B>(
     mut connection: Connection<impl AsyncRead + AsyncWrite + Unpin, Chunk>,
     heard: &Heard,
+    direct: Option<&direct::Connection>,
     stop: impl Future,
     dispatch: impl Fn(Request<Inflow>) -> F,
 ) -> Result<(), Box<dyn Error + Send + Sync>>
@@ -43,14 +37,11 @@ where
     B: Body<Data = Chunk, Error: Send> + Send + 'static,
 {
     let pings = connection.ping_pong().expect("it is asked once");
-    let (mut stop, mut silence) = (pin!(stop.fuse()), pin!(silence(pings, heard)));
+    let (mut stop, mut silence) = (pin!(stop.fuse()), pin!(silence(pings, heard, direct)));
     let (mut pumps, mut calls) = (FuturesUnordered::new(), FuturesUnordered::new());
-    let mut polled = Instant::now();
+    let mut awake = Awake::new();
     poll_fn(|context| {
-        let last = std::mem::replace(&mut polled, Instant::now());
-        if polled - last > LONGEST_NAP {
-            return Poll::Ready(Err("this node has stood still".into()));
-        }
+        awake.check()?;
         if stop.poll_unpin(context).is_ready() {
             connection.graceful_shutdown();
         }
@@ -73,22 +64,6 @@ where
         silence.poll_unpin(context).map(|()| Err("its caller answers no ping".into()))
     })
     .await
-}
-
-/// Completes if the caller falls silent.
-async fn silence(mut pings: PingPong, heard: &Heard) {
-    let is_silent = || !heard.anything.swap(false, Relaxed);
-    loop {
-        sleep(PING_PERIOD).await;
-        if is_silent() {
-            let mut pong = pin!(pings.ping(Ping::opaque()));
-            while timeout(PING_TIMEOUT, &mut pong).await.is_err() {
-                if is_silent() {
-                    return;
-                }
-            }
-        }
-    }
 }
 
 /// Sends one call's response. A caller's reset drops it at once.

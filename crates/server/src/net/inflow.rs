@@ -3,7 +3,6 @@
 //! h2 spends about 256 bytes on each unread frame, however small, which flow control does not count.
 //! So frames leave h2 at once, and the window opens only for what the call has taken.
 
-use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -12,19 +11,20 @@ use futures_util::future::{AbortHandle, abortable};
 use h2::{FlowControl, Reason, RecvStream};
 use hyper::body::{Body, Bytes, Frame};
 use parking_lot::Mutex;
+use shardroot_wire::direct::{Incoming, Pieces, Received};
 
-/// h2 counts each unread frame that has less data than this.
-pub(super) const SMALL_FRAME: usize = 256;
+pub(super) enum Inflow {
+    Http2(Pumped),
+    Direct(Incoming),
+}
 
-pub(super) struct Inflow {
+pub(super) struct Pumped {
     unread: Arc<Mutex<Unread>>,
     pump: AbortHandle,
 }
 
 struct Unread {
-    pieces: VecDeque<Bytes>,
-    /// The small frames behind those.
-    joined: Vec<u8>,
+    pieces: Pieces,
     end: Option<Result<(), h2::Error>>,
     reader: Option<Waker>,
     window: FlowControl,
@@ -46,44 +46,40 @@ impl Drop for Filler {
     fn drop(&mut self) {
         let mut unread = self.0.lock();
         if unread.end.is_none() {
-            // tonic would take `CANCEL` for a request's proper end.
-            unread.put(Some(Err(Reason::CONNECT_ERROR.into())));
+            unread.put(Some(Err(broken())));
         }
     }
+}
+
+/// tonic would take `CANCEL` for a request's proper end.
+fn broken() -> h2::Error {
+    Reason::CONNECT_ERROR.into()
 }
 
 impl Inflow {
     /// Also gives its pump, for the connection to run.
     pub fn new(mut stream: RecvStream) -> (Self, impl Future + Send) {
-        let (pieces, joined, end, reader) = Default::default();
+        let (pieces, end, reader) = Default::default();
         let window = stream.flow_control().clone();
-        let unread = Arc::new(Mutex::new(Unread { pieces, joined, end, reader, window }));
+        let unread = Arc::new(Mutex::new(Unread { pieces, end, reader, window }));
         let filler = Filler(unread.clone());
         let (pumping, pump) = abortable(filler.pump(stream));
-        (Self { unread, pump }, pumping)
+        (Self::Http2(Pumped { unread, pump }), pumping)
     }
 }
 
 impl Unread {
     fn put(&mut self, next: Option<Result<Bytes, h2::Error>>) {
         match next {
-            Some(Ok(data)) if data.len() < SMALL_FRAME => self.joined.extend(&data),
-            Some(Ok(data)) => {
-                let joined = self.take_joined();
-                self.pieces.extend(joined.into_iter().chain([data]));
-            }
+            Some(Ok(data)) => self.pieces.push(data),
             Some(Err(error)) => self.end = Some(Err(error)),
             None => self.end = Some(Ok(())),
         }
         self.reader.take().into_iter().for_each(Waker::wake);
     }
 
-    fn take_joined(&mut self) -> Option<Bytes> {
-        (!self.joined.is_empty()).then(|| std::mem::take(&mut self.joined).into())
-    }
-
     fn take(&mut self) -> Option<Bytes> {
-        let data = self.pieces.pop_front().or_else(|| self.take_joined())?;
+        let data = self.pieces.pop()?;
         // It fails only if h2 has taken the window back itself.
         self.window.release_capacity(data.len()).ok();
         Some(data)
@@ -98,7 +94,16 @@ impl Body for Inflow {
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let mut unread = self.unread.lock();
+        let mut unread = match self.get_mut() {
+            Self::Http2(pumped) => pumped.unread.lock(),
+            Self::Direct(incoming) => {
+                return incoming.poll_next(context).map(|next| match next {
+                    Ok(Received::Data(data)) => Some(Ok(Frame::data(data))),
+                    Ok(Received::End(_)) => None,
+                    Err(_) => Some(Err(broken())),
+                });
+            }
+        };
         if let Some(data) = unread.take() {
             Poll::Ready(Some(Ok(Frame::data(data))))
         } else if let Some(end) = &mut unread.end {
@@ -110,7 +115,7 @@ impl Body for Inflow {
     }
 }
 
-impl Drop for Inflow {
+impl Drop for Pumped {
     fn drop(&mut self) {
         self.pump.abort();
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures_util::stream;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Bytes, Frame};
-use shardroot_wire::{Malformed, check_length};
+use shardroot_wire::{Malformed, PREFIX, check_length};
 use tonic::{Status, body::Body};
 
 use super::inflow::Inflow;
@@ -18,8 +18,6 @@ use super::room::{Held, Holders, Rooms};
 
 /// A message up to this size needs no room, so it never waits behind a large one.
 const SMALL: usize = 16 << 10;
-/// A message starts with a flag byte and its length.
-pub(super) const PREFIX: usize = 5;
 
 /// One call's request body.
 pub(super) struct Meter {

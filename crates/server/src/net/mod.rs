@@ -2,6 +2,7 @@
 
 mod access;
 mod caller;
+mod direct;
 mod encoding;
 mod gate;
 mod greeting;
@@ -13,6 +14,7 @@ mod outgoing;
 mod paced;
 mod permit;
 mod room;
+mod silence;
 mod streams;
 mod who;
 
@@ -20,18 +22,21 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use futures_util::future::{BoxFuture, Either, FutureExt, TryFutureExt, ready};
 use hyper::body::Bytes;
 use hyper::{Request, Uri};
+use shardroot_wire::direct::Connection;
 use shardroot_wire::{Task, pb};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tonic::{Status, body::Body, service::Routes};
@@ -54,6 +59,7 @@ use intake::Meter;
 use outgoing::Outgoing;
 use paced::Heard;
 use room::Rooms;
+use silence::Awake;
 
 /// Connections beyond the limit, which only peers may keep.
 const SPARE_CONNECTIONS: usize = 16;
@@ -190,26 +196,63 @@ impl Front {
 
     async fn converse(
         self: Arc<Self>,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         greeting: Greeting,
         caller: Caller,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
-        let (settings, heard) = (caller.settings(&greeting, self.service.memory), Heard::default());
-        let outgoing = Outgoing::default();
-        let tracked = outgoing.track(greeting.put_back(&mut stream, &heard));
-        let dispatch = |request| {
-            let outgoing = outgoing.clone();
-            self.dispatch(request, &caller).map_ok(|response| outgoing.follow(response))
-        };
-        let connection = settings.handshake(tracked).await?;
-        http2::serve(connection, &heard, self.service.stopping.cancelled(), dispatch).await?;
-        if !self.service.stopping.is_cancelled() {
-            return Ok(());
+        if greeting.asks_for_direct_calls() {
+            return Box::pin(self.converse_directly(stream, greeting, caller)).await;
         }
+        Box::pin(self.serve_http2(&mut stream, greeting, &caller, &Heard::default(), None)).await?;
         // Closing with bytes unread would reset the connection, and a caller that is still sending
         // would lose its last answers. So read on until it closes, or the node cuts it.
-        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+        if self.service.stopping.is_cancelled() {
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+        }
         Ok(())
+    }
+
+    /// The socket gets a task of its own, so that a direct request polls nothing of HTTP/2.
+    async fn converse_directly(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+        greeting: Greeting,
+        caller: Caller,
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
+        let (front, shared) = (self.clone(), Arc::new((caller, Heard::default())));
+        let (caller, heard) = &*shared;
+        let (listener, server) = (shared.clone(), shared.clone());
+        let stream = InspectReader::new(stream, move |_| listener.1.anything.store(true, Relaxed));
+        let (connection, http2) =
+            Connection::to_client(stream, caller.windows(&greeting, self.service.memory));
+        let driver = connection
+            .drive(move |opened| direct::serve(opened, |it| front.dispatch(it, &server.0)));
+        let driver = AbortOnDropHandle::new(tokio::spawn(Awake::during(driver)));
+        self.serve_http2(http2, greeting, caller, heard, Some(&connection)).await?;
+        // Direct calls still give their last answers.
+        if self.service.stopping.is_cancelled() {
+            driver.await??;
+        }
+        Ok(())
+    }
+
+    async fn serve_http2(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        greeting: Greeting,
+        caller: &Caller,
+        heard: &Heard,
+        direct: Option<&Connection>,
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
+        let (settings, outgoing) =
+            (caller.settings(&greeting, self.service.memory), Outgoing::default());
+        let tracked = outgoing.track(greeting.put_back(stream, heard));
+        let dispatch = |request| {
+            let outgoing = outgoing.clone();
+            self.dispatch(request, caller).map_ok(|response| outgoing.follow(response))
+        };
+        let connection = settings.handshake(tracked).await?;
+        http2::serve(connection, heard, direct, self.service.stopping.cancelled(), dispatch).await
     }
 
     fn dispatch(

@@ -20,6 +20,7 @@ use hyper::Response;
 use hyper::body::{Body, Buf, Bytes};
 use parking_lot::Mutex;
 use shardroot_store::{Delivery, Sending, Seq};
+use shardroot_wire::direct::Witness;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tonic::Status;
 
@@ -68,6 +69,20 @@ impl Label {
     pub fn set(&self, carried: Option<Carried>) {
         *self.0.lock() = carried;
     }
+
+    pub(super) fn take(&self) -> Option<Carried> {
+        self.0.lock().take()
+    }
+}
+
+/// A direct call's connection says itself when a reply has passed.
+impl Witness for Carried {
+    fn attend(&self, write: &mut dyn FnMut() -> bool) {
+        let _sending = self.delivery.begin();
+        if write() {
+            self.delivery.returned(self.root_seq);
+        }
+    }
 }
 
 impl Outgoing {
@@ -78,7 +93,7 @@ impl Outgoing {
     ) -> Response<impl Body<Data = Chunk, Error = Status>> {
         let label = response.extensions_mut().remove::<Label>();
         let chunk = move |bytes| {
-            let carried = label.as_ref().and_then(|label| label.0.lock().take());
+            let carried = label.as_ref().and_then(Label::take);
             let reply = carried.map(|carried| {
                 self.0.lock().source = Some(carried.delivery.clone());
                 (carried, self.clone())

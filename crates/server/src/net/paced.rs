@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use hyper::body::{Buf, Bytes};
+use shardroot_wire::direct::SMALL_FRAME;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::greeting::{FRAME_HEADER, PREFACE};
-use super::inflow::SMALL_FRAME;
 
 /// h2 holds twice as many at most, since it may parse one turn's frames only in the next.
 const SMALL_FRAMES_PER_TURN: usize = 48;

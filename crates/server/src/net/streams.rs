@@ -13,11 +13,11 @@ use hyper::body::{Bytes, Frame};
 use hyper::header::CONTENT_TYPE;
 use hyper::{HeaderMap, Response};
 use prost::Message;
-use shardroot_wire::Malformed;
+use shardroot_wire::{Malformed, PREFIX};
 use tonic::metadata::GRPC_CONTENT_TYPE;
 use tonic::{Status, body::Body};
 
-use super::intake::{Meter, PREFIX};
+use super::intake::Meter;
 
 /// A caller's messages. Waiting for the next can be cancelled without losing any.
 pub(crate) type Requests<T> = BoxStream<'static, Result<T, Status>>;

@@ -12,7 +12,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
-use crate::support::{Rig, loopback, numbered};
+use crate::proxy::Flow;
+use crate::support::{Rig, eventually, loopback, numbered};
 
 #[tokio::test]
 async fn a_caller_that_falls_silent_at_any_point_of_its_greeting_is_closed() {
@@ -93,6 +94,25 @@ async fn a_burst_of_the_smallest_messages_keeps_its_connection() {
         answers.flow_control().release_capacity(data.unwrap().len()).unwrap();
     }
     assert_eq!(rig.store.head().seq, 2000);
+}
+
+/// Only a direct call has its path in plain text, with a line's end.
+#[tokio::test]
+async fn each_connection_finds_out_for_itself_whether_its_streams_can_be_direct() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    for (number, hides) in (0..).zip([false, true, false, true]) {
+        rig.proxy.hide_direct(hides);
+        rig.proxy.freeze_at(b"/CommitStream\n");
+        rig.proxy.cut();
+        let commit = client.commit(numbered(number));
+        if !hides {
+            eventually("a direct call begins", async || rig.proxy.flow() == Flow::Frozen).await;
+            rig.proxy.set(Flow::Open);
+        }
+        commit.await.unwrap();
+        assert!(rig.proxy.flow() == Flow::Open);
+    }
 }
 
 const DATA: u8 = 0;

@@ -22,12 +22,12 @@ use tower::ServiceExt;
 
 use crate::proxy::Flow;
 use crate::support::{
-    Rig, assert_numbered, assert_says, eventually, framed, loopback, numbered, request,
+    Rig, Way, assert_numbered, assert_says, both_ways, eventually, framed, loopback, numbered,
+    request,
 };
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_largest_commits_travel_beside_small_ones() {
-    let rig = Rig::start().await;
+async fn the_largest_commits_travel_beside_small_ones(way: Way) {
+    let rig = Rig::by(way).await;
     let client = rig.client();
     let value = Bytes::from(vec![7; limits::VALUE_BYTES]);
     let largest = (2..6).fold(Commit::new(), |commit, shard| commit.put(shard, "", value.clone()));
@@ -53,6 +53,7 @@ async fn the_largest_commits_travel_beside_small_ones() {
     assert_numbered(&rig.store, 3);
     assert!(client.get(5, "").await.unwrap().unwrap().value == value);
 }
+both_ways!(the_largest_commits_travel_beside_small_ones);
 
 /// Calls that wait for room keep their share of the connection's window, which the calls that have
 /// room need in order to finish.
@@ -295,9 +296,8 @@ async fn a_full_client_queue_refuses_at_once_and_recovers() {
     assert_numbered(&rig.store, 2);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_stalled_store_pushes_back_and_then_catches_up() {
-    let rig = Rig::start().await;
+async fn a_stalled_store_pushes_back_and_then_catches_up(way: Way) {
+    let rig = Rig::by(way).await;
     // A callback that does not return keeps every later commit from being answered.
     let (release, held) = std::sync::mpsc::channel::<()>();
     rig.store.submit(Commit::new().put(0, "k", "v"), move |_| _ = held.recv());
@@ -308,7 +308,7 @@ async fn a_stalled_store_pushes_back_and_then_catches_up() {
     let batch = pb::CommitBatch { commits: vec![commit.clone().into()], ..Default::default() };
     let batches =
         stream::repeat(batch).take(120).inspect(move |_| _ = counter.fetch_add(1, SeqCst));
-    let replies = rig.rpc().commit_stream(batches).await.unwrap().into_inner();
+    let replies = rig.commit_stream(batches).await;
     eventually("the queue is full", async || offered.load(SeqCst) >= 3).await;
     // Until then, the commit below would take the stream's place, and wait for ever.
     eventually("the store has one", async || rig.store.memory().held(Use::Commits) > 1 << 20).await;
@@ -325,13 +325,13 @@ async fn a_stalled_store_pushes_back_and_then_catches_up() {
     assert_eq!(batches.iter().flat_map(|batch| &batch.unsaved).next(), None);
     assert_eq!(rig.store.head().seq, 121);
 }
+both_ways!(a_stalled_store_pushes_back_and_then_catches_up);
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn many_callers_fill_a_stalled_store_no_further_than_its_room_and_lose_nothing() {
+async fn many_callers_fill_a_stalled_store_no_further_than_its_room_and_lose_nothing(way: Way) {
     const CALLERS: usize = 12;
     /// A stream's window, the node's next message, and what the caller has encoded ahead.
     const MIB_ON_THE_WAY: usize = 10;
-    let rig = Rig::start().await;
+    let rig = Rig::by(way).await;
     let (release, stalled) = std::sync::mpsc::channel::<()>();
     rig.store.submit(Commit::new().put(0, "k", "v"), move |_| _ = stalled.recv());
     let (memory, enough) = (rig.store.memory(), CancellationToken::new());
@@ -344,7 +344,7 @@ async fn many_callers_fill_a_stalled_store_no_further_than_its_room_and_lose_not
         let (commits, offered) = (commits.clone(), offered.clone());
         let count = move |_: &_| _ = (commits.fetch_add(1, SeqCst), offered.fetch_add(mib, SeqCst));
         let batches = stream::repeat(batch).take_until(enough.clone().cancelled_owned());
-        rig.rpc().commit_stream(batches.inspect(count)).await.unwrap().into_inner()
+        rig.commit_stream(batches.inspect(count)).await
     };
     // Alone, since large commits go one at a time beside a lighter caller.
     let mut replies = vec![call(2).await];
@@ -364,13 +364,13 @@ async fn many_callers_fill_a_stalled_store_no_further_than_its_room_and_lose_not
     assert_eq!(batches.iter().flat_map(|batch| &batch.unsaved).next(), None);
     assert_eq!(rig.store.head().seq, 1 + commits.load(SeqCst) as u64);
 }
+both_ways!(many_callers_fill_a_stalled_store_no_further_than_its_room_and_lose_nothing);
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn shutdown_answers_every_commit_that_it_applied() {
-    let mut rig = Rig::start().await;
+async fn shutdown_answers_every_commit_that_it_applied(way: Way) {
+    let mut rig = Rig::by(way).await;
     let batch =
         |number| pb::CommitBatch { commits: vec![numbered(number).into()], ..Default::default() };
-    let replies = rig.rpc().commit_stream(stream::iter(0..).map(batch)).await.unwrap().into_inner();
+    let replies = rig.commit_stream(stream::iter(0..).map(batch)).await;
     let answered = tokio::spawn(replies.collect::<Vec<_>>());
     eventually("commits flow", async || rig.store.head().seq > 100).await;
     rig.stop().await;
@@ -380,3 +380,4 @@ async fn shutdown_answers_every_commit_that_it_applied() {
     rig.resume().await;
     assert_numbered(&rig.store, saved);
 }
+both_ways!(shutdown_answers_every_commit_that_it_applied);

@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardroot_wire::direct::SETTING;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -43,6 +44,7 @@ struct Tap {
     /// It runs before any bytes go to a client.
     hook: Mutex<Option<Box<dyn Fn() + Send>>>,
     carried: AtomicU64,
+    hides_direct: AtomicBool,
 }
 
 impl Proxy {
@@ -65,6 +67,11 @@ impl Proxy {
 
     pub fn point_at(&self, target: Option<SocketAddr>) {
         *self.target.lock() = target;
+    }
+
+    /// Keeps from the node that clients ask for direct calls, as a proxy that speaks HTTP/2 does.
+    pub fn hide_direct(&self, hides: bool) {
+        self.tap.hides_direct.store(hides, SeqCst);
     }
 
     pub fn set(&self, flow: Flow) {
@@ -132,8 +139,13 @@ async fn copy(
     passes: fn(&Flow) -> bool,
 ) -> Option<()> {
     let mut buffer = vec![0; 64 << 10];
+    let mut is_greeting = tap.hides_direct.load(SeqCst);
     loop {
         let count = from.read(&mut buffer).await.ok().filter(|&count| count > 0)?;
+        if std::mem::take(&mut is_greeting) {
+            let found = buffer[..count].windows(SETTING.len()).position(|it| it == SETTING);
+            found.into_iter().for_each(|at| buffer[at] -= 1);
+        }
         let has = |bytes: &[u8]| buffer[..count].windows(bytes.len()).any(|it| it == bytes);
         if let Some((_, flow)) = tap.trap.lock().take_if(|it| has(it.0)) {
             flow.send_replace(Flow::Frozen);

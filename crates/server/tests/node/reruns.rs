@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::proxy::{Flow, Proxy};
-use crate::support::{Rig, eventually};
+use crate::support::{Rig, Way, both_ways, eventually};
 
 /// A process, with its own way to the node.
 struct Run {
@@ -24,6 +24,7 @@ struct Run {
 impl Run {
     async fn start(rig: &Rig, task: &str) -> Self {
         let network = Proxy::start().await;
+        network.hide_direct(rig.way == Way::Grpc);
         network.point_at(Some(rig.node().addr()));
         let process = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let entered = process.enter();
@@ -63,9 +64,8 @@ async fn deliver(run: &Run) {
     sleep(Duration::from_millis(20)).await;
 }
 
-#[tokio::test]
-async fn a_rerun_shuts_out_its_own_task_and_no_other() {
-    let rig = Rig::start().await;
+async fn a_rerun_shuts_out_its_own_task_and_no_other(way: Way) {
+    let rig = Rig::by(way).await;
     let mut held = Vec::new();
     for task in ["same", "other"] {
         let put = Commit::new().put(0, task, ABANDONED);
@@ -80,6 +80,7 @@ async fn a_rerun_shuts_out_its_own_task_and_no_other() {
     eventually("the other lands", async || rig.store.get(0, b"other").unwrap().is_some()).await;
     assert_eq!(rig.store.get(0, b"same").unwrap().unwrap().value, "later");
 }
+both_ways!(a_rerun_shuts_out_its_own_task_and_no_other);
 
 #[tokio::test]
 async fn runs_of_one_task_that_are_all_alive_save_each_commit_once_and_in_order() {

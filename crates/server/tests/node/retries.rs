@@ -10,12 +10,13 @@ use shardroot_wire::pb::{self, store_client::StoreClient};
 use tonic::transport::Endpoint;
 
 use crate::proxy::Flow;
-use crate::support::{Rig, assert_numbered, assert_says, eventually, impatient, numbered, request};
+use crate::support::{
+    Rig, Way, assert_numbered, assert_says, both_ways, eventually, impatient, numbered, request,
+};
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lost_replies_give_the_original_receipts() {
+async fn lost_replies_give_the_original_receipts(way: Way) {
     for restart in [false, true] {
-        let mut rig = Rig::start().await;
+        let mut rig = Rig::by(way).await;
         let client = rig.client();
         client.commit(numbered(0)).await.unwrap();
 
@@ -36,11 +37,11 @@ async fn lost_replies_give_the_original_receipts() {
         assert_numbered(&rig.store, 200);
     }
 }
+both_ways!(lost_replies_give_the_original_receipts);
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn order_holds_through_cuts_and_restarts_with_any_identities() {
+async fn order_holds_through_cuts_and_restarts_with_any_identities(way: Way) {
     let mut random = fastrand::Rng::with_seed(7);
-    let mut rig = Rig::start().await;
+    let mut rig = Rig::by(way).await;
     let client = rig.client();
     let mut outcomes = Vec::new();
     for number in 0..4000 {
@@ -68,6 +69,7 @@ async fn order_holds_through_cuts_and_restarts_with_any_identities() {
     assert!(receipts.iter().map(|receipt| receipt.seq).eq(1..=4000));
     assert_numbered(&rig.store, 4000);
 }
+both_ways!(order_holds_through_cuts_and_restarts_with_any_identities);
 
 /// A conflict leaves no trace. If the next commit made its condition true and the node then
 /// restarted, resending it would apply it out of order.

@@ -1,11 +1,14 @@
 //! Observers get a root only once a reply that carries it has been written to a socket.
 
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
-use shardroot_client::Commit;
+use shardroot_client::{Commit, Expect};
 use shardroot_store::observer::Observer;
 use shardroot_wire::pb::{self, store_client::StoreClient};
+use shardroot_wire::{EncodedBatch, STREAM_WINDOW};
 use tonic::transport::{Channel, Endpoint};
 
 use crate::support::{Rig, eventually, numbered, request};
@@ -49,6 +52,35 @@ async fn a_streams_root_is_hidden_until_the_last_byte_of_its_reply_is_written() 
     // Reading opens the window.
     assert_eq!(replies.message().await.unwrap().unwrap().saved[0].root_seq, 1);
     assert_reaches(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn a_direct_calls_root_is_hidden_while_its_reply_waits_for_the_window() {
+    let rig = Rig::start().await;
+    let mut call = rig.call::<EncodedBatch>();
+    let mut send = async |commits: Vec<Commit>| {
+        poll_fn(|context| {
+            let is_ready = call.poll_ready(context).is_ready();
+            // It connects while it is asked for answers. None is taken after that.
+            assert!(is_ready || rig.store.head().seq > 0 || call.poll_next(context).is_pending());
+            if is_ready { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        let commits = commits.into_iter().map(Into::into).collect();
+        call.send(EncodedBatch { head: <_>::default(), commits });
+    };
+    send(vec![numbered(0)]).await;
+    assert_reaches(&rig, 1).await;
+    // Each conflict's answer spells its key in 512 bytes, and together they are more than the window.
+    let conflict = Commit::new().when(0, vec![0; 128], Expect::Present).put(0, "k", "v");
+    send(vec![conflict; STREAM_WINDOW as usize / 512]).await;
+    send(vec![numbered(1)]).await;
+    eventually("it is saved", async || rig.store.head().seq == 2).await;
+    assert_stays_at(&rig, 1).await;
+
+    call.close();
+    stream::poll_fn(|context| call.poll_next(context)).map(Result::unwrap).count().await;
+    assert_reaches(&rig, 2).await;
 }
 
 #[tokio::test]

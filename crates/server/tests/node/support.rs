@@ -2,12 +2,15 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use shardroot_client::{Bytes, Client, Commit, Scan};
 use shardroot_server::{Config, Listener, Lone, Node, Replica};
 use shardroot_store::{Options, Store};
 use shardroot_wire::pb::{self, store_client::StoreClient};
+use shardroot_wire::{Batch, Call, EncodedBatch, Line};
 use tempfile::TempDir;
 use tonic::transport::Channel;
 
@@ -27,12 +30,38 @@ pub async fn serve(config: Config, replica: impl Replica) -> Node {
     Listener::bind(config).await.unwrap().serve(Arc::new(replica))
 }
 
+/// How the streams of commits and of reads travel.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    Direct,
+    Grpc,
+}
+
+/// Makes two tests of each of these functions, which take a [`Way`].
+macro_rules! both_ways {
+    ($($name:ident),*) => {$(
+        mod $name {
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn direct() {
+                super::$name(crate::support::Way::Direct).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn grpc() {
+                super::$name(crate::support::Way::Grpc).await;
+            }
+        }
+    )*};
+}
+pub(crate) use both_ways;
+
 /// A lone node behind a proxy.
 pub struct Rig {
     pub proxy: Proxy,
     pub store: Store,
     node: Option<Node>,
     pub dir: TempDir,
+    pub way: Way,
 }
 
 impl Rig {
@@ -40,10 +69,17 @@ impl Rig {
         Self::with(loopback()).await
     }
 
+    pub async fn by(way: Way) -> Self {
+        let rig = Self { way, ..Self::start().await };
+        rig.proxy.hide_direct(way == Way::Grpc);
+        rig
+    }
+
     pub async fn with(config: Config) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let store = open_store(&dir);
-        let mut rig = Self { proxy: Proxy::start().await, store, node: None, dir };
+        let mut rig =
+            Self { proxy: Proxy::start().await, store, node: None, dir, way: Way::Direct };
         rig.serve(config).await;
         rig
     }
@@ -84,6 +120,39 @@ impl Rig {
 
     pub fn rpc(&self) -> StoreClient<Channel> {
         StoreClient::new(self.channel())
+    }
+
+    /// A stream that takes each of `batches` only when it has room, past the proxy.
+    pub async fn commit_stream(
+        &self,
+        batches: impl Stream<Item = pb::CommitBatch> + Send + 'static,
+    ) -> BoxStream<'static, tonic::Result<pb::OutcomeBatch>> {
+        if self.way == Way::Grpc {
+            return self.rpc().commit_stream(batches).await.unwrap().into_inner().boxed();
+        }
+        let (mut call, mut batches) = (self.call::<EncodedBatch>(), batches.boxed());
+        let mut answers = stream::poll_fn(move |context| {
+            while call.poll_ready(context).is_ready()
+                && let Poll::Ready(batch) = batches.poll_next_unpin(context)
+            {
+                match batch {
+                    Some(head) => call.send(EncodedBatch { head, commits: Vec::new() }),
+                    None => call.close(),
+                }
+            }
+            call.poll_next(context)
+        });
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while answers.next().await.is_some_and(|it| sender.send(it).is_ok()) {}
+        });
+        stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
+    }
+
+    /// A direct call, past the proxy.
+    pub fn call<B: Batch>(&self) -> Call<B> {
+        let line = Line::dial(&self.node().addr().to_string(), None, &<_>::default());
+        Call::open(&line.unwrap(), None)
     }
 
     async fn serve(&mut self, config: Config) {
