@@ -28,6 +28,14 @@ pub fn live(map: &ClusterMap) -> impl Iterator<Item = &Placement> {
     partitions(map).iter().filter(|placement| placement.retired.is_none())
 }
 
+/// The addresses of the nodes that are, or have been, the only copies of live partitions.
+pub fn once_alone(map: &ClusterMap) -> impl Iterator<Item = &str> {
+    live(map).filter_map(|placement| match &placement.hosts[..] {
+        [host] => Some(host.addr.as_str()),
+        _ => Some(placement.was_alone_at.as_str()).filter(|addr| !addr.is_empty()),
+    })
+}
+
 /// The placements whose nodes can vouch that `partition` has been created: those that a rerun of its
 /// command is sure to ask.
 pub fn witnesses(map: &ClusterMap, partition: u32) -> impl Iterator<Item = &Placement> {
@@ -77,7 +85,8 @@ fn later(held: Placement, placement: Placement) -> Placement {
         return Placement { rivals, ..high };
     }
     let sides = sides_of([&high, &low]).encode();
-    Placement { sides, succeeds, rivals, ..stamps::rank_by_clocks(high, low) }
+    let was_alone_at = (&high.was_alone_at).max(&low.was_alone_at).clone();
+    Placement { sides, succeeds, rivals, was_alone_at, ..stamps::rank_by_clocks(high, low) }
 }
 
 /// The histories that none of `placements` knows a recovery to have ended.
@@ -151,7 +160,7 @@ pub fn digest(map: &ClusterMap) -> u64 {
         for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
         }
-        hasher.update(&placement.sides);
+        hasher.update(&placement.sides).update(placement.was_alone_at.as_bytes());
     }
     hasher.update(&map.level().number().to_le_bytes());
     if let Some(regions) = &map.regions {

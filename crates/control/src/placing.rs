@@ -1,6 +1,7 @@
 //! What a node adds to the map, and when the map says that it must not serve.
 
 use shardroot_replication::Sides;
+use shardroot_store::Level;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 
 use crate::{generations, map};
@@ -24,7 +25,11 @@ pub fn news(
     let news = corrected.or(held.cloned()).map(|placement| {
         let mut known = map::sides_of(held);
         known.merge(sides);
-        Placement { sides: known.encode(), ..placement }
+        // Release 0.6.0 would drop it, and the digests would then never agree.
+        let has_grown = seat.lone && placement.hosts.len() > 1 && map.level() >= Level::SIX;
+        let own = if has_grown { seat.addr.clone() } else { String::new() };
+        let was_alone_at = own.max(placement.was_alone_at);
+        Placement { sides: known.encode(), was_alone_at, ..placement }
     });
     news.filter(|news| Some(news) != held)
 }
@@ -76,6 +81,7 @@ pub fn correction(
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
         unwitnessed: held.unwitnessed,
         backed_up_seq: held.backed_up_seq,
+        was_alone_at: held.was_alone_at,
         succeeds: held.succeeds,
         birth: if seat.birth == 0 { held.birth } else { seat.birth },
         ..Placement::default()
@@ -118,6 +124,27 @@ mod tests {
         let mut map = ClusterMap::default();
         map::merge(&mut map, [recovered.clone(), lost]);
         assert_eq!(map.placements, [recovered]);
+    }
+
+    /// Bug 1930.
+    #[test]
+    fn the_map_keeps_where_a_partition_was_alone_once_all_nodes_can_hold_that() {
+        let first = Seat { lone: true, id: 1, addr: "1".into(), ..Seat::default() };
+        let lead = |map: &mut ClusterMap, seat: &Seat, hosts: Option<Vec<pb::Host>>| {
+            let news = news(map, seat, (0, hosts), Sides::default());
+            map::merge(map, news);
+            Vec::from_iter(map::once_alone(map).map(str::to_owned))
+        };
+        let mut map = ClusterMap { level: Level::FIVE.number(), ..ClusterMap::default() };
+        assert_eq!(lead(&mut map, &first, Some(hosts([1, 2, 3])[..1].into())), ["1"]);
+        assert!(lead(&mut map, &first, Some(hosts([1, 2, 3]))).is_empty());
+        map.level = Level::SIX.number();
+        let mut unaware = map.clone();
+        assert_eq!(lead(&mut map, &first, None), ["1"]);
+        assert_ne!(map::digest(&map), map::digest(&unaware));
+        assert!(lead(&mut unaware, &Seat::default(), Some(hosts([2, 3, 4]))).is_empty());
+        map::learn(&mut unaware, map);
+        assert_eq!(lead(&mut unaware, &Seat::default(), Some(hosts([3, 4, 5]))), ["1"]);
     }
 
     #[test]

@@ -130,15 +130,16 @@ async fn listen(shared: &Arc<Shared>, seat: &Seat) {
     }
 }
 
-/// On a node of the catalogue: compares maps with every lone node, twice in the time that one listens.
+/// On a node of the catalogue: compares maps with every node that is or was alone, twice in the time that
+/// one listens.
 pub async fn call_all(shared: &Arc<Shared>, seat: &Seat) -> ! {
     if seat.partition != map::CATALOGUE {
         std::future::pending().await
     }
     loop {
         let map = shared.map.load();
-        let lone = map::live(&map).filter(|it| it.hosts.len() == 1).flat_map(|it| &it.hosts);
-        let calls = join_all(lone.map(|host| gossip::exchange(shared, seat, &host.addr)));
+        let calls = map::once_alone(&map).map(|addr| gossip::exchange(shared, seat, addr));
+        let calls = join_all(calls);
         tokio::join!(timeout(LISTENING / 2, calls), sleep(LISTENING / 2)).0.ok();
     }
 }
