@@ -15,4 +15,4 @@ Found by: CI
 
 **Cost.** Two bytes for each commit with letters. One that is in flight as a lone node restarts, and has no receipt, is *unknown* until every other partition has answered that node.
 
-**What stays.** The bar rests on [the notes](../control/notes.md), and a full partition takes none. If the receiver was full, and the sender and the catalogue both go back, a resent commit runs, as in 0.6.0. That is by reading, and was not run.
+**What stayed.** The bar rests on [the notes](../control/notes.md), and a full partition took none. That was [bug 1934](1934-letter-to-a-full-receiver-deletes-twice.md).

@@ -54,7 +54,7 @@ With every disk of the catalogue put back beside the node, no note was left, and
 | **The other side takes a note, by the same `Notary`** | Chosen. Whoever was harmed by the rollback can prove it |
 
 A sole voter has the callee note its root before it sends a delivery, and the caller before it answers one. At first that held for the steps of moves too, and a move from a node with syncs of a second never ended. Moves need no second witness: a lone node serves its deeds only once the others have vouched for them. A note that it takes needs no note but the catalogue's, and that only later.
-At first a note that was taken counted as a change like any other. Each letter between two lone nodes then waited for five commits in a row, where it had waited for two: 4,000 letters missed their script's minute on a busy machine, and a full disk was kept busy by refused letters. Even one note there drew on the reserve and ended a dump, in 2 runs of 6, so a full partition takes none.
+At first a note that was taken counted as a change like any other. Each letter between two lone nodes then waited for five commits in a row, where it had waited for two: 4,000 letters missed their script's minute on a busy machine, and a full disk was kept busy by refused letters. Even one note there drew on the reserve and ended a dump, in 2 runs of 6, so a full partition takes one only for a letter that it can take too ([1934](../bugs/1934-letter-to-a-full-receiver-deletes-twice.md)).
 At its start it asks all other partitions, and waits half a second. Two lone nodes that start together cannot answer each other, so it then serves, goes on asking, and says *unknown* where it would refuse a commit with letters.
 
 A tester broke that twice within ten minutes. A note outlived its cluster in a backup, and stopped a sound node of the next one for good, so its key names the cluster. And a retired witness took its notes with it, so it leaves them to another.

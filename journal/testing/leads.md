@@ -314,5 +314,4 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
 | 1889 | CI | At a load of 100, `lose/abandoned-recovery-keeps-the-backups` met a second fork after its take-over. It held in five more runs |
 | 1897 | the control simulation | `control-sim`'s operator never gives `cluster replace --off` for a second replacement in the catalogue, so some seeds of its forced recoveries fail, on 0.6.0 too |
-| 1934 | none: by reading | A receiver whose disk is full takes no note, so the doubled letter of 1746 could recur there since the fix of 1933 |
 | 1935 | the last fixes | `compact --group --timeout 10s` took 66 and 68 s in two storms, and exited 0. In one it asked no node to compact for 66 s, though the blackout lasted 9 |

@@ -7,11 +7,13 @@
 //! The catalogue may go back with it. So the other side of each letter's delivery is a witness too,
 //! and keeps a note at `note/PARTITION/CLUSTER/`. Whoever has had a letter can then prove the
 //! disk old. A partition that retires leaves its notes to another, with its own number added to each key.
+//! No letter is delivered without that note. A full disk takes it only for letters that it could take too.
 //!
 //! Each note replaces the one that its writer has checked, and no other. So two courses of one store
 //! cannot both go on being noted, even those of a machine that was put back with its memory.
 
 use std::cmp::Ordering;
+use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 use shardroot_store::observer::{Cursor, Observer, ObserverOptions};
@@ -21,7 +23,7 @@ use shardroot_types::{Answer, Commit, DEEDS_SHARD, Op, Origin, Read, Scan};
 use crate::edits::Edits;
 use crate::fleet::{Ask, Call, Carry, Reply, reply};
 use crate::records::{self, NOTES, Saved, notes_key};
-use crate::{Fault, Result};
+use crate::{Fault, Result, keys};
 
 /// A root that a partition has saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +64,22 @@ pub enum Noting {
 pub trait Witness {
     /// As [`Fleet::call`](crate::Fleet::call).
     fn call(&self, call: Call) -> impl Future<Output = Result<(Origin, Reply)>>;
+}
+
+/// A witness that is to take notes even if its disk is full. They go as lists of one commit, which
+/// release 0.6.0 takes then too.
+pub struct Insisting<'a, W>(pub &'a W);
+
+impl<W: Witness> Witness for Insisting<'_, W> {
+    async fn call(&self, Call { origin, ask }: Call) -> Result<(Origin, Reply)> {
+        let Ask::Commit { conditions, ops, .. } = ask else {
+            return self.0.call(Call { origin, ask }).await;
+        };
+        let ask = Ask::Commits(vec![(conditions, ops)]);
+        let (origin, reply) = self.0.call(Call { origin, ask }).await?;
+        let outcome = reply!(reply, Reply::Commits(outcomes) => outcomes).pop();
+        Ok((origin, Reply::Commit(reply!(outcome, Some(outcome) => outcome)?)))
+    }
 }
 
 /// Writes the notes of one process, one at a time. Any of its calls may be dropped half way.
@@ -238,5 +256,49 @@ pub fn reads_notes(ask: &Ask) -> bool {
 /// Whether `ask` only saves a note. That shows nothing of the witness, so it is not itself noted.
 pub fn is_note(ask: &Ask) -> bool {
     let puts_one = |op: &Op| matches!(op, Op::Put { shard: DEEDS_SHARD, key, .. } if key.starts_with(NOTES.as_bytes()));
-    matches!(ask, Ask::Commit { ops, .. } if matches!(&ops[..], [op] if puts_one(op)))
+    matches!(&ask.commits()[..], [(_, [op])] if puts_one(op))
+}
+
+/// Whether it is a note that a full disk should refuse, since it is not [`Insisting`].
+pub fn is_modest_note(ask: &Ask) -> bool {
+    matches!(ask, Ask::Commit { .. }) && is_note(ask)
+}
+
+/// Whether a full disk could take one of the deliveries in `ask`: it adds no data, and rests on none that does.
+pub fn may_pass_a_full_disk(ask: &Ask) -> bool {
+    let adds_data = |op: &Op| match op {
+        Op::Put { key, .. } => keys::lane_of(key).is_some(),
+        op => matches!(op, Op::Add { .. } | Op::Append { .. } | Op::PutWith { .. }),
+    };
+    let mut unmoved = HashSet::new();
+    ask.commits().into_iter().any(|(conditions, ops)| {
+        let fails =
+            ops.iter().any(adds_data) || conditions.iter().any(|it| unmoved.contains(&it.key));
+        if fails {
+            unmoved.extend(ops.iter().filter_map(keys::of_op).map(|it| it.1));
+        }
+        !fails
+    })
+}
+
+/// Bug 1934.
+#[test]
+fn only_a_delete_that_follows_no_put_may_pass_a_full_disk() {
+    let letter = |commit: Commit, mark: &str| {
+        let mark = format!("1/0123456789ab!h{mark}");
+        let Commit { conditions, ops, .. } =
+            commit.when(0, mark.clone(), shardroot_types::Expect::Present).put(0, mark, "");
+        (conditions, ops)
+    };
+    let key = "1/0123456789abacme/0/k";
+    let put = |mark| letter(Commit::new().put(0, key, ""), mark);
+    let delete = |mark| letter(Commit::new().delete(0, key), mark);
+    for (letters, passes) in [
+        (vec![put("a")], false),
+        (vec![put("a"), delete("a"), delete("a")], false),
+        (vec![delete("a"), put("a")], true),
+        (vec![put("a"), delete("b")], true),
+    ] {
+        assert_eq!(may_pass_a_full_disk(&Ask::Commits(letters)), passes);
+    }
 }

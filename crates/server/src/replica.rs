@@ -62,9 +62,10 @@ pub trait Replica: Send + Sync + 'static {
 
     /// Returns once other partitions may be shown all that the store has now, or soon says why they
     /// may not. Nothing but a note would show that a sole voter's disk had gone back. The catalogue
-    /// takes one, and so does `also_at`, the other side of a letter's delivery.
-    async fn await_note(&self, _also_at: Option<u32>) -> Result<(), String> {
-        Ok(())
+    /// takes one, and so does `also_at`, the other side of a letter's delivery. It gives false if that is too
+    /// full, and draws on its reserve only if this `insists`.
+    async fn await_note(&self, _also_at: Option<u32>, _insists: bool) -> Result<bool, String> {
+        Ok(true)
     }
 
     /// Its store's commit at `seq` only saved another partition's note.

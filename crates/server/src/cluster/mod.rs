@@ -329,8 +329,8 @@ impl Replica for Member {
         Some(regions::can_take_over(&map, partition, &members))
     }
 
-    async fn await_note(&self, also_at: Option<u32>) -> Result<(), String> {
-        notes::await_note(&self.0, also_at).await
+    async fn await_note(&self, also_at: Option<u32>, insists: bool) -> Result<bool, String> {
+        notes::await_note(&self.0, also_at, insists).await
     }
 
     fn took_note(&self, seq: shardroot_store::Seq) {

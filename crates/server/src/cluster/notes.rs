@@ -14,8 +14,8 @@ use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shardroot_groups::fleet::{Ask, Call, Reply};
-use shardroot_groups::notes::{Led, Notary, Note, Noting, Witness};
+use shardroot_groups::fleet::{Call, Reply};
+use shardroot_groups::notes::{Insisting, Led, Notary, Note, Noting, Witness};
 use shardroot_groups::{CATALOGUE, Fault, Result, records};
 use shardroot_replication::{Listing, Milestone, VoterList, era};
 use shardroot_store::observer::Origin;
@@ -151,7 +151,7 @@ pub async fn ask_voters(
     let noted_in = async {
         learn(shared, seat, CATALOGUE).await?;
         match leading(shared).filter(|&(_, is_sole, _)| is_sole && offer.is_some()) {
-            Some(leading) => write(shared, &leading, CATALOGUE, true).await.map(Some),
+            Some(leading) => write(shared, &leading, CATALOGUE, Way::Rereads).await.map(Some),
             None => Ok(None),
         }
     };
@@ -162,22 +162,26 @@ pub async fn ask_voters(
 }
 
 /// See [`Replica::await_note`](crate::Replica::await_note).
-pub async fn await_note(shared: &Shared, also_at: Option<u32>) -> Result<(), String> {
+pub async fn await_note(
+    shared: &Shared,
+    also_at: Option<u32>,
+    insists: bool,
+) -> Result<bool, String> {
     let leading = match leading(shared) {
         Some(leading @ (_, true, _)) => leading,
         // It may have led when its caller read from it.
         None if may_have_led_alone(shared) => return Err("its only voter does not serve".into()),
-        _ => return Ok(()),
+        _ => return Ok(true),
     };
     let also_at = also_at.filter(|it| ![CATALOGUE, leading.2.partition].contains(it));
     let lacking =
         [CATALOGUE].into_iter().chain(also_at).filter(|it| !is_noted(shared, &leading, *it));
     let note = async |witness| {
-        let noted = timeout(patience(witness), write(shared, &leading, witness, false)).await;
+        let way = if insists && witness != CATALOGUE { Way::Insists } else { Way::Usual };
+        let noted = timeout(patience(witness), write(shared, &leading, witness, way)).await;
         match noted.unwrap_or_else(|_| Err(Fault::Unavailable("no answer came".into()))) {
-            Ok(_) | Err(Fault::Plain(_)) => Ok(()),
-            // Its disk is full, and deletes and moves must still get through.
-            Err(Fault::Refused(_)) if witness != CATALOGUE => Ok(()),
+            Ok(_) | Err(Fault::Plain(_)) => Ok(true),
+            Err(Fault::Refused(_)) if witness != CATALOGUE => Ok(false),
             Err(fault) => {
                 let name = map::name(witness);
                 Err(format!(
@@ -186,7 +190,7 @@ pub async fn await_note(shared: &Shared, also_at: Option<u32>) -> Result<(), Str
             }
         }
     };
-    try_join_all(lacking.map(note)).await.map(drop)
+    try_join_all(lacking.map(note)).await.map(|taken| !taken.contains(&false))
 }
 
 /// A learner has not, and what it reads comes through its leader's replies.
@@ -214,13 +218,23 @@ fn is_noted(shared: &Shared, (store, is_sole, seat): &(Store, bool, &Seat), witn
     shared.notes.book(witness).saved.lock().is_some_and(|saved| saved.covers(&now))
 }
 
+/// How a note is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    Usual,
+    /// The witness's store may be another than the last.
+    Rereads,
+    /// See [`Insisting`].
+    Insists,
+}
+
 /// Notes the root of a leader's store, and gives the witness's store that has it. One call serves all that
-/// have waited for the one before. If it `rereads`, that store may be another than the last.
+/// have waited for the one before.
 async fn write(
     shared: &Shared,
     &(ref store, is_sole, seat): &(Store, bool, &Seat),
     witness: u32,
-    rereads: bool,
+    way: Way,
 ) -> Result<Origin> {
     let led = Led { store, generation: seat.generation, is_sole };
     let (wanted, other) = (Note::of(led), Other(shared, seat, witness));
@@ -234,10 +248,13 @@ async fn write(
             }
         }
         let notary = notary.get_or_insert_with(|| notary_at(seat, witness));
-        if rereads {
+        if way == Way::Rereads {
             notary.read(&other).await?;
         }
-        notary.write(&other, led, wanted).await
+        match way {
+            Way::Insists => notary.write(&Insisting(&other), led, wanted).await,
+            _ => notary.write(&other, led, wanted).await,
+        }
     };
     match noting.await? {
         Noting::Saved(origin, note) => {
@@ -277,7 +294,8 @@ pub async fn keep(shared: &Shared, seat: &Seat) -> Infallible {
         }
         let is_due = checked.is_none_or(|at| at.elapsed() >= PERIODS[1]);
         if is_due || !is_noted(shared, &leading, CATALOGUE) {
-            match write(shared, &leading, CATALOGUE, is_due).await {
+            let way = if is_due { Way::Rereads } else { Way::Usual };
+            match write(shared, &leading, CATALOGUE, way).await {
                 Ok(_) if is_due => checked = Some(Instant::now()),
                 Ok(_) => {}
                 Err(fault) => {
@@ -303,10 +321,10 @@ impl Witness for Other<'_> {
             return Err(Fault::Plain(witness));
         }
         let (partition, generation) = (Some(witness), placement.generation);
-        let (own_generation, era) = match call.ask {
-            Ask::Commit { .. } => (seat.generation, era(shared.view.borrow().standing.term)),
+        let (own_generation, era) = match call.ask.writes() {
+            true => (seat.generation, era(shared.view.borrow().standing.term)),
             // A node reads before it knows its term, and one whose history has ended may read too.
-            _ => (u64::MAX, u64::MAX),
+            false => (u64::MAX, u64::MAX),
         };
         let caller = pb::PoolCaller { partition: seat.partition, generation: own_generation, era };
         let request = pb::PoolCall {

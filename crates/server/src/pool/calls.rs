@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join_all};
 use shardroot_control::copies::may_keep;
 use shardroot_groups::fleet::{Ask, Call, Carry, Reply};
-use shardroot_groups::notes::is_note;
+use shardroot_groups::notes::is_modest_note;
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Host, Result, keys};
 use shardroot_store::observer::Origin;
@@ -53,7 +53,7 @@ impl Service {
             return Ok(Err(Fault::Changed(format!("{name} has been recovered"))));
         }
         // It would draw on the reserve, which ends the snapshots that dumps read.
-        if is_note(&ask) && partition != CATALOGUE && store.room_for_puts() == 0 {
+        if is_modest_note(&ask) && partition != CATALOGUE && store.room_for_puts() == 0 {
             return Ok(Err(Fault::Refused("its disk is too full for a note".into())));
         }
         let reply = match ask {

@@ -110,7 +110,9 @@ fn part(asks: &[Ask], joined: Answer) -> Vec<Option<Answer>> {
             };
             asks.iter().map(share).collect()
         }
-        Err(fault @ (Fault::Unavailable(_) | Fault::Changed(_))) if asks[0].writes() => {
+        Err(fault @ (Fault::Unavailable(_) | Fault::Changed(_) | Fault::Refused(_)))
+            if asks[0].writes() =>
+        {
             vec![Some(Err(fault)); asks.len()]
         }
         _ => Vec::new(),

@@ -9,6 +9,7 @@ use futures_util::future::{join_all, select_ok};
 use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use shardroot_groups::fleet::{Call, MANY_OPS, Reply};
+use shardroot_groups::notes::may_pass_a_full_disk;
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
 use shardroot_replication::era;
@@ -137,7 +138,11 @@ impl Fleet for Links {
         }
         if call.ask.writes() {
             let also_at = call.ask.is_delivery().then_some(partition);
-            service.replica.await_note(also_at).await.map_err(Fault::Unavailable)?;
+            let insists = also_at.is_some() && may_pass_a_full_disk(&call.ask);
+            if !service.replica.await_note(also_at, insists).await.map_err(Fault::Unavailable)? {
+                let why = "the disk is full; delete data or free space, and commits resume";
+                return Err(Fault::Refused(format!("{name}: {why}")));
+            }
         }
         let (generation, leaders) = (placement.generation, &service.pooling.leaders);
         let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });

@@ -250,8 +250,14 @@ impl Pool for Rpc {
         let answer = self.0.answer_call(&header.unwrap_or_default(), call).await?;
         match answer {
             Ok((_, Reply::Commit(seq))) if is_note => self.0.replica.took_note(seq),
+            Ok((_, Reply::Commits(ref all))) if is_note && let [Ok(seq)] = all[..] => {
+                self.0.replica.took_note(seq);
+            }
             _ if is_note => {}
-            _ => self.0.replica.await_note(witness).await.map_err(Status::unavailable)?,
+            // A sender keeps its letter for a while, so one whose disk is full may go without the note.
+            _ => {
+                _ = self.0.replica.await_note(witness, false).await.map_err(Status::unavailable)?
+            }
         }
         Ok(Response::new(pb::PoolReply { reply: super::links::encode(answer).await }))
     }
