@@ -24,7 +24,7 @@ use shardroot_types::{
     Outcome, Place, Receipt, Seq,
 };
 
-pub use self::take_back::TakeBack;
+pub use self::take_back::{Later, TakeBack};
 use crate::keys::{self, Copy};
 use crate::{Position, timers};
 
@@ -66,6 +66,12 @@ impl Attempt {
             }
         };
         Err(CommitError::Invalid(why.into()))
+    }
+
+    /// Makes it one that never runs. It is invalid, unless the key's record is of its commit.
+    pub fn only_looking_up(self) -> Self {
+        let why = "no such commit has used this idempotency key";
+        Self { step: Step::Record(CommitError::Invalid(why.into())), ..self }
     }
 
     /// The commit to send now.

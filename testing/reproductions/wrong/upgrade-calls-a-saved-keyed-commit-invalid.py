@@ -3,7 +3,8 @@
 A commit with `skip_unchanged` and a key, which 0.6.0's manual allows, is saved by 0.6.0. The node is
 upgraded, as the manual says before the clients, and the caller repeats it at the same gateway of 0.6.0. With
 `gateway` the repeat goes to an upgraded gateway instead, and the node stays. With `timers` the commit
-has the timer of bug 1700 instead. With `control` it has neither.
+has the timer of bug 1700 instead. With `control` it has neither. With `back` the upgraded gateway comes first,
+and with `id` the commit has an identity in place of a key.
 """
 
 import json
@@ -45,7 +46,11 @@ elif "control" not in sys.argv:
 
 
 def post(addr: str) -> tuple[int, dict]:
-    headers = {"Content-Type": "application/json", "Idempotency-Key": "k1"}
+    headers = {"Content-Type": "application/json"}
+    if "id" in sys.argv:
+        request["id"] = {"client": "mine", "n": 1}
+    else:
+        headers["Idempotency-Key"] = "k1"
     asked = urllib.request.Request(f"http://{addr}/v1/apply", json.dumps(request).encode(), headers)
     try:
         return 200, json.load(urllib.request.urlopen(asked, timeout=60))
@@ -53,10 +58,11 @@ def post(addr: str) -> tuple[int, dict]:
         return error.code, json.load(error)
 
 
+rig.BIN, then = (new, rig.BIN) if "back" in sys.argv else (rig.BIN, new)
 addr = gateway()
 status, saved = post(addr)
-need(status == 200, f"0.6.0 did not save it: {saved}")
-rig.BIN = new
+need(status == 200, f"it was not saved: {saved}")
+rig.BIN = then
 if "gateway" in sys.argv:
     addr = gateway()
 else:

@@ -5,7 +5,7 @@ use hyper::header::HeaderValue;
 use hyper::{HeaderMap, Request, StatusCode};
 use shardroot_client::Client;
 use shardroot_server::Permit;
-use shardroot_store::{Bytes, Commit, Group, Read};
+use shardroot_store::{Bytes, Commit, CommitError, Group, Read};
 use shardroot_wire::Right;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -14,7 +14,7 @@ use super::connection::Entrance;
 use super::query::Query;
 use super::reply::{self, JSON, Reply, Trouble};
 use super::room::Held;
-use super::{Gateway, browsers, upload};
+use super::{Gateway, browsers, level5, upload};
 use crate::json::{Asked, Failure, Line, ResultLine, size_of_reads, without_mark};
 use crate::output::InPartition;
 use crate::writer::Writer;
@@ -36,9 +36,9 @@ impl Gateway {
         // The head holds on to the connection's buffer, which the next request could use while it is warm.
         let body = request.into_body();
         let (text, held) = upload::receive(body, seated.map(|()| &self.passing)).await?;
-        let length = text.len();
-        let (parsed, mut held) = sized(length, move || (parse(&text), held)).await;
-        let (asked, group) = parsed.map_err(Trouble::invalid)?;
+        let (length, is_keyed) = (text.len(), key.is_some());
+        let (parsed, mut held) = sized(length, move || (parse(&text, is_keyed), held)).await;
+        let (asked, group, former) = parsed.map_err(Trouble::invalid)?;
         if group.is_some() && partition.is_some() {
             return Err(Trouble::invalid("a group finds its own partition, so give none"));
         }
@@ -49,11 +49,12 @@ impl Gateway {
                 let weigh = |it: Trouble| if has_id { it.of_a_possible_retry() } else { it };
                 permit.check_commit(&commit).map_err(Trouble::denied).map_err(weigh)?;
                 // Parts can make it larger than its JSON.
-                held.grow(2 * commit.bytes().saturating_sub(length))
+                let parts = 2 * commit.bytes().saturating_sub(length);
+                held.grow(parts + former.as_ref().map_or(0, |it| it.bytes()))
                     .map_err(Trouble::from)
                     .map_err(weigh)?;
                 let client = self.client_of(partition).await.map_err(weigh)?;
-                save(&client, (commit, key), held, || self.has_napped_on(entrance)).await
+                save(&client, (commit, key, former), held, || self.has_napped_on(entrance)).await
             }
             Asked::Read(read) => {
                 self.read((vec![read], true), (group, partition), permit, held).await
@@ -116,21 +117,29 @@ fn key_in(headers: &HeaderMap) -> Result<Option<Bytes>, Trouble> {
     Ok(unquoted.map(Bytes::copy_from_slice))
 }
 
-fn parse(text: &[u8]) -> Result<(Asked, Option<Group>), String> {
+/// What is asked, in which group, and a keyed commit's [former](level5::former) order.
+type Parsed = (Asked, Option<Group>, Option<Box<Commit>>);
+
+fn parse(text: &[u8], is_keyed: bool) -> Result<Parsed, String> {
     let (Line { asked, .. }, group) = Line::parse_in(without_mark(text), None, None)?;
     // Only a node knows how many shards it has.
     asked.validate(u32::MAX)?;
-    Ok((asked, group))
+    let former = match &asked {
+        Asked::Commit(commit) if is_keyed => level5::former(without_mark(text), commit),
+        _ => None,
+    };
+    Ok((asked, group, former.map(Box::new)))
 }
 
 /// The commit goes on if its caller leaves, so its room is `held` until it has ended.
 async fn save(
     client: &Client,
-    (commit, key): (Commit, Option<Bytes>),
+    (commit, key, former): (Commit, Option<Bytes>, Option<Box<Commit>>),
     held: Held,
     has_napped: impl FnOnce() -> bool,
 ) -> Result<Reply, Trouble> {
-    let (appends, (done, ended)) = (commit.appends(), oneshot::channel());
+    let former = former.zip(key.clone());
+    let (mut appends, (done, ended)) = (commit.appends(), oneshot::channel());
     let done = |outcome, partition| drop(done.send((outcome, partition, held)));
     if let Some(key) = key {
         let Some(saving) = client.commit_keyed_unless(commit, key, has_napped) else {
@@ -143,7 +152,13 @@ async fn save(
     } else {
         client.submit_located(commit, done);
     }
-    let (outcome, partition, held) = ended.await.expect("a client answers every commit");
+    let (mut outcome, mut partition, held) = ended.await.expect("a client answers every commit");
+    if let (Err(CommitError::Invalid(_)), Some((former, key))) = (&outcome, former) {
+        let its_appends = former.appends();
+        if let Some(found) = level5::look_up(client, *former, key).await {
+            ((outcome, partition), appends) = (found, its_appends);
+        }
+    }
     let result = ResultLine::of_commit(outcome, appends);
     let status = match &result {
         ResultLine::Failed(failure) => reply::status_of(failure),

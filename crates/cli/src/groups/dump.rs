@@ -131,7 +131,7 @@ impl Dump {
         };
         let entry =
             |lane: &Bytes, (item, age)| line(lane.clone(), item, None, has_ages.then_some(age));
-        let timer = |Timer { lane, key, left }| {
+        let timer = |Timer { lane, key, left, .. }| {
             line(lane, Item { key, value: Bytes::new(), version: 0 }, Some(left), None)
         };
         let chunks = std::iter::from_fn(|| runtime::block_on(dump.next()).transpose());

@@ -177,7 +177,7 @@ pub async fn run(
         match line? {
             Line::First(next, own_seq, then, hash) => {
                 ensure!(may_end, input.mistake(CUT_SHORT));
-                load.timers.begin(hash);
+                load.timers.begin(hash, own_seq);
                 if let Some(then) = then.filter(|_| !new_rules) {
                     rules.begin(&reader, then).await?;
                 }
@@ -418,13 +418,12 @@ impl Load {
         let is_written =
             found.as_ref().is_some_and(|it| self.summary.written.contains(&it.version));
         let given = self.timers.given(name);
-        // A put alone is an edit, which keeps the timer that is there. An equal value that the dump has a
-        // timer for keeps it too, since a rerun must not start that again.
+        // A put alone is an edit, which keeps the timer that is there. An equal value keeps the timer that
+        // was dumped with it, which has run on since.
         let ends_life = self.overwrites
-            && value
-                .as_ref()
-                .zip(found.as_ref())
-                .is_some_and(|(value, found)| given.is_none() || found.value != value);
+            && value.as_ref().zip(found.as_ref()).is_some_and(|(value, found)| {
+                given.is_none() || found.value != value || self.timers.has_another(name)
+            });
         let timer = match (value, &found) {
             (Some(_), _) if ends_life || found.is_none() => given,
             // Its key had ended when the dump was made, so this one is of another life.

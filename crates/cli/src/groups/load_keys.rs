@@ -5,18 +5,21 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use shardroot_client::{Error, GroupReader};
+use shardroot_groups::once::Later;
 use shardroot_store::Seq;
 
 /// The group of `reader` is about to get its own dump of `seq`. If it is empty, that restores it, and
 /// no key may go on saying that a later commit is saved. If it `overwrites` one that is not, nothing shows
-/// how much of those will stay.
+/// how much of those will stay. Any load may bring back commits whose keys an earlier restore has ended.
 pub async fn take_back(reader: &GroupReader, seq: Seq, overwrites: bool) -> Result<()> {
-    let is_whole = pin!(reader.lanes(b"")).try_next().await?.is_none();
-    if !is_whole && !overwrites {
-        return Ok(());
-    }
-    let why = match reader.take_back_keys(seq, is_whole).await {
+    let later = match pin!(reader.lanes(b"")).try_next().await? {
+        None => Later::Go,
+        Some(_) if overwrites => Later::MayStay,
+        Some(_) => Later::Stay,
+    };
+    let why = match reader.take_back_keys(seq, later).await {
         Ok(true) => return Ok(()),
+        Ok(false) | Err(Error::Denied(_)) if later == Later::Stay => return Ok(()),
         Ok(false) => "its leader runs release 0.6.0".into(),
         Err(Error::Denied(why)) => why,
         Err(error) => return Err(error).context("nothing was loaded"),

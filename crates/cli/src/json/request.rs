@@ -8,7 +8,7 @@ use serde_path_to_error::Segment;
 use shardroot_client::{Letter, Piece};
 use shardroot_store::{
     Bytes, Commit, CommitError, Condition, Expect, Group, Identity, Op, Read, Scan, Seq, ShardId,
-    limits,
+    limits, timers,
 };
 
 use crate::args::Span;
@@ -221,6 +221,15 @@ impl Line {
         group: Option<Group>,
         lane: Option<Bytes>,
     ) -> Result<(Self, Option<Group>)> {
+        Self::parse_with(text, (group, lane), timers::attach)
+    }
+
+    /// The same, where `attach` gives timers their places.
+    pub(crate) fn parse_with(
+        text: &[u8],
+        (group, lane): (Option<Group>, Option<Bytes>),
+        attach: Attach,
+    ) -> Result<(Self, Option<Group>)> {
         let text = str::from_utf8(text).map_err(|error| {
             let column = error.valid_up_to() + 1;
             format!("not UTF-8 at column {column}: save the file as UTF-8, or use `value_base64`")
@@ -230,17 +239,21 @@ impl Line {
         }
         let mut raw: RawLine = serde_json::from_str(text).map_err(|error| explain(text, &error))?;
         let named = Spelled::new("group", raw.group.take(), raw.group_base64.take())?.1;
-        let mut places = Places { group: named.map(Group::new).or(group), lane };
+        let mut places = Places { group: named.map(Group::new).or(group), lane, attach };
         let line = Self { at_us: raw.at_us, asked: raw.asked(&mut places)? };
         places.group.iter().try_for_each(Group::check)?;
         Ok((line, places.group))
     }
 }
 
-/// A line's group, and the lane of its parts that name none.
+/// As [`timers::attach`].
+type Attach = fn(Vec<Op>, Vec<(usize, Op)>) -> Vec<Op>;
+
+/// A line's group, the lane of its parts that name none, and where its timers go.
 struct Places {
     group: Option<Group>,
     lane: Option<Bytes>,
+    attach: Attach,
 }
 
 impl Places {
@@ -291,7 +304,7 @@ impl RawLine {
                 skip_unchanged: self.skip_unchanged.unwrap_or(false),
                 // Letters are valid only with one. Any other commit gets it as it is sent.
                 group: self.send.as_ref().and_then(|_| places.group.clone()).map(Box::new),
-                letters: each("send", self.send.unwrap_or_default(), RawLetter::build)?,
+                letters: each("send", self.send.unwrap_or_default(), |it| it.build(places.attach))?,
             })),
             (false, Some(get), None, None) => RawRead::Get(get).build(places).map(Asked::Read),
             (false, None, Some(scan), None) => RawRead::Scan(scan).build(places).map(Asked::Read),
@@ -376,7 +389,7 @@ impl RawOp {
             ops.push(op);
             Ok(())
         })?;
-        Ok(shardroot_store::timers::attach(ops, timers))
+        Ok((places.attach)(ops, timers))
     }
 
     fn build(mut self, places: &mut Places, earlier: &[Op]) -> Result<Op> {
@@ -483,9 +496,9 @@ impl RawPiece {
 }
 
 impl RawLetter {
-    fn build(self) -> Result<Letter> {
+    fn build(self, attach: Attach) -> Result<Letter> {
         let name = Spelled::new("group", self.group, self.group_base64)?.take()?;
-        let mut places = Places { group: Some(Group::new(name)), lane: None };
+        let mut places = Places { group: Some(Group::new(name)), lane: None, attach };
         let ops = RawOp::all(self.ops, &mut places)?;
         Ok(Letter { to: places.group.expect("it was given one"), ops })
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use shardroot_groups::once::{Attempt, TRY_LASTS};
+use shardroot_groups::once::{Attempt, Later, TRY_LASTS};
 use shardroot_wire::pb;
 use tokio::sync::oneshot;
 use tonic::Code;
@@ -39,12 +39,25 @@ impl Client {
         key: Bytes,
         is_late: impl FnOnce() -> bool,
     ) -> Option<BoxFuture<'static, (Outcome, Option<u32>)>> {
-        let (client, caller) = (self.clone(), Caller::leaving_after(TRY_LASTS));
-        if is_late() {
-            return None;
-        }
-        let first = Attempt::new(commit, key).map(|it| (self.send_try(it.next(), &caller), it));
-        Some(Box::pin(async move {
+        let caller = Caller::leaving_after(TRY_LASTS);
+        (!is_late()).then(|| self.pursue(Attempt::new(commit, key), caller))
+    }
+
+    /// The outcome that `commit` has had under `key`, or else *invalid*. It spends a key that is unused.
+    #[doc(hidden)]
+    pub async fn look_up_keyed(&self, commit: Commit, key: Bytes) -> (Outcome, Option<u32>) {
+        let attempt = Attempt::new(commit, key).map(Attempt::only_looking_up);
+        self.pursue(attempt, Caller::leaving_after(TRY_LASTS)).await
+    }
+
+    fn pursue(
+        &self,
+        attempt: Result<Attempt, CommitError>,
+        caller: Arc<Caller>,
+    ) -> BoxFuture<'static, (Outcome, Option<u32>)> {
+        let client = self.clone();
+        let first = attempt.map(|it| (self.send_try(it.next(), &caller), it));
+        Box::pin(async move {
             let (mut sent, mut attempt) = match first {
                 Ok(first) => first,
                 Err(error) => return (Err(error), None),
@@ -56,7 +69,7 @@ impl Client {
                 }
                 sent = client.send_try(attempt.next(), &caller);
             }
-        }))
+        })
     }
 
     fn send_try(&self, commit: Commit, caller: &Arc<Caller>) -> Try {
@@ -85,16 +98,17 @@ async fn hear_try(ended: Try, caller: &Caller) -> (Outcome, Option<u32>) {
 }
 
 impl GroupReader {
-    /// For a restore of the group to `seq`: ends the idempotency keys of its later commits, so that their
-    /// repeats apply again, or unless it `is_whole` are *unknown*.
+    /// For a load of the group's own dump of `seq`: ends the idempotency keys of its `later` commits, or
+    /// puts them in doubt, and brings back those that the dump had.
     /// It says whether it could, which a leader of release 0.6.0 cannot.
-    pub async fn take_back_keys(&self, seq: Seq, is_whole: bool) -> Result<bool> {
+    pub async fn take_back_keys(&self, seq: Seq, later: Later) -> Result<bool> {
         let call = |node: Node, header, group| async move {
             let request = pb::TakeBackRequest {
                 header: Some(header),
                 group: Some(group),
                 after_seq: seq,
-                is_whole,
+                is_whole: later == Later::Go,
+                only_adds: later == Later::Stay,
             };
             match rpc(&node).take_back(request).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(false),

@@ -15,6 +15,17 @@ const SPAN: u8 = b'j';
 /// The most keys that one commit deals with.
 const PAGE: usize = 4096;
 
+/// What a load leaves of the commits that came after its dump.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Later {
+    /// Nothing, since the group is empty. Their keys end.
+    Go,
+    /// Any part, since it overwrites. Their keys are put in doubt.
+    MayStay,
+    /// Every value. Their keys stand.
+    Stay,
+}
+
 /// A walk that does so. The record of a commit that was not saved stands.
 pub struct TakeBack {
     copy: Copy,
@@ -23,20 +34,20 @@ pub struct TakeBack {
     /// What is left to read, the last first.
     scans: Vec<Scan>,
     after: Seq,
-    is_whole: bool,
+    later: Later,
     has_noted: bool,
 }
 
 impl TakeBack {
-    /// That of the group at `position`, which goes back to `after`. Unless that `is_whole`, later commits
-    /// may partly stay, so their keys are only put in doubt.
-    pub fn new(copy: Copy, position: Position, after: Seq, is_whole: bool) -> Self {
+    /// That of the group at `position`, which gets its dump of `after`.
+    pub fn new(copy: Copy, position: Position, after: Seq, later: Later) -> Self {
         let own = |rest: &[u8]| copy.own_key(position, &[], rest);
-        let stubs = is_whole.then(|| own(&[post::STUB]));
+        let stubs = (later == Later::Go).then(|| own(&[post::STUB]));
         // Only a record's timer shows where both are.
-        let all = [own(&[SPAN]), timers::queue(copy, (position, &[]))].into_iter().chain(stubs);
+        let records = (later != Later::Stay).then(|| timers::queue(copy, (position, &[])));
+        let all = [own(&[SPAN])].into_iter().chain(records).chain(stubs);
         let scans = all.map(|it| Scan::prefix(copy.first_shard, it).limit(PAGE)).collect();
-        Self { copy, stem: own(&[]), scans, after, is_whole, has_noted: false }
+        Self { copy, stem: own(&[]), scans, after, later, has_noted: false }
     }
 
     /// The next commit to save, through a function that scans its store.
@@ -67,9 +78,9 @@ impl TakeBack {
         // It tells couriers which commits are gone, so it must not outlast a load that brings some back.
         let key = Bytes::from([&self.stem[..], &[post::RESTORED]].concat());
         let last = get(&key)?.map(|it| records::decode::<Seq>(&it.value)).transpose()?;
-        Ok(match self.is_whole {
-            true => Some(Commit::new().put(shard, key, records::encode(&self.after))),
-            false => last.filter(|it| *it < self.after).map(|_| Commit::new().delete(shard, key)),
+        Ok(match self.later {
+            Later::Go => Some(Commit::new().put(shard, key, records::encode(&self.after))),
+            _ => last.filter(|it| *it < self.after).map(|_| Commit::new().delete(shard, key)),
         })
     }
 
@@ -86,13 +97,15 @@ impl TakeBack {
         let (shard, doubted) = (self.copy.first_shard, once::in_doubt(&record.value));
         match once::with_its_seq(&record.value, record.version) {
             Some(saved) => commit = self.leave_span(commit, &record, saved.into()),
-            None if self.is_whole && record.value == doubted => {}
+            None if self.later == Later::Go && record.value == doubted => {
+                commit = self.leave_span(commit, &record, record.value.clone());
+            }
             None => return Ok(commit),
         }
-        Ok(match self.is_whole {
+        Ok(match self.later {
             // Its timer would cut the next record's life short.
-            true => commit.delete(shard, key).delete(shard, timer.key),
-            false => commit.put(shard, key, doubted),
+            Later::Go => commit.delete(shard, key).delete(shard, timer.key),
+            _ => commit.put(shard, key, doubted),
         })
     }
 
@@ -116,6 +129,10 @@ impl TakeBack {
             keys::hex(&from[1..17]).is_some_and(|it| (it..span.version).contains(&self.after));
         Ok(match self.kind(&key) {
             _ if !counted || get(&key)?.is_some() => commit,
+            // Such a load stops at the first key that has another value, so the commit may not come back.
+            RECORD if self.later == Later::Stay => {
+                self.put_timed(commit, key, once::in_doubt(&span.value).into())
+            }
             RECORD => self.put_timed(commit, key, span.value),
             _ => commit.put(self.copy.first_shard, key, span.value),
         })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardroot_groups::once::TakeBack;
+use shardroot_groups::once::{Later, TakeBack};
 use shardroot_store::Group;
 use shardroot_wire::{pb, status_of};
 use tonic::Status;
@@ -23,7 +23,12 @@ impl Service {
         let (position, (seat, _)) = view.seat(&group).map_err(status_of)?;
         let deed = view.survey.deeds().find(|it| it.value.positions.contains(position));
         let deed = deed.expect("a seat has a deed");
-        let mut walk = TakeBack::new(seat.copy, position, request.after_seq, request.is_whole);
+        let later = match (request.is_whole, request.only_adds) {
+            (true, _) => Later::Go,
+            (false, false) => Later::MayStay,
+            (false, true) => Later::Stay,
+        };
+        let mut walk = TakeBack::new(seat.copy, position, request.after_seq, later);
         loop {
             let own = under(&store, deed);
             let step = blocking(move || Ok((walk.next(|it| own.scan(it))?, walk)));

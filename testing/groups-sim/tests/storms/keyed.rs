@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shardroot_groups::once::{Attempt, TakeBack};
+use shardroot_groups::once::{Attempt, Later, TakeBack};
 use shardroot_groups::timers::{Agenda, Timekeeper};
 use shardroot_groups::{Position, Seat, Translator};
 use shardroot_store::{
@@ -94,8 +94,8 @@ impl Tenant {
         }
     }
 
-    fn take_back(&self, seq: u64, is_whole: bool) {
-        let mut walk = TakeBack::new(self.seat.copy, Position::of(&self.group.name), seq, is_whole);
+    fn take_back(&self, seq: u64, later: Later) {
+        let mut walk = TakeBack::new(self.seat.copy, Position::of(&self.group.name), seq, later);
         while let Some(step) = walk.next(|it| self.store.scan(it)).unwrap() {
             self.store.commit(step).unwrap();
         }
@@ -265,7 +265,7 @@ fn a_restore_of_its_group_ends_only_the_keys_of_later_saved_commits() {
     let [kept, undone] = ["kept", "undone"].map(|key| tenant.keyed(&commit, key).unwrap().seq);
     tenant.keyed(&guarded, "failed").unwrap_err();
     tenant.wait(&storm, 9);
-    tenant.take_back(kept, true);
+    tenant.take_back(kept, Later::Go);
     tenant.send(Commit::new().put(0, "door", "")).unwrap();
     assert_eq!(tenant.keyed(&commit, "kept").unwrap().seq, kept);
     assert!(matches!(tenant.keyed(&guarded, "failed"), Err(CommitError::Conflict(_))));
@@ -321,23 +321,46 @@ fn each_of_several_restores_leaves_the_keys_that_its_moment_had() {
     let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
     let seq_of = |key| tenant.keyed(&commit, key).unwrap().seq;
     let [one, two, three] = ["1", "2", "3"].map(seq_of);
-    tenant.take_back(one, true);
+    tenant.take_back(one, Later::Go);
     let replayed = seq_of("2");
-    tenant.take_back(two, true);
+    tenant.take_back(two, Later::Go);
     assert_eq!(["1", "2"].map(seq_of), [one, two]);
-    tenant.take_back(replayed, true);
+    tenant.take_back(replayed, Later::Go);
     assert_eq!(seq_of("2"), replayed);
-    tenant.take_back(three, true);
+    tenant.take_back(three, Later::Go);
     assert_eq!(["2", "3"].map(seq_of), [two, three]);
 
-    tenant.take_back(one, false);
+    tenant.take_back(one, Later::MayStay);
     assert!(is_unknown(&tenant.keyed(&commit, "3")) && seq_of("1") == one);
-    tenant.take_back(two, true);
+    tenant.take_back(two, Later::Go);
     assert!(seq_of("2") == two && seq_of("3") > replayed);
     tenant.wait(&storm, 12);
     let own = tenant.seat.copy.own_key(Position::of(b"acme"), b"", b"");
     let left = tenant.store.scan(Scan::prefix(tenant.seat.copy.first_shard, own)).unwrap().entries;
     assert_eq!(left.len(), 1, "only the note of its last restore stays");
+}
+
+/// Bug 1931.
+#[test]
+fn any_load_that_may_bring_a_commit_back_brings_back_its_key() {
+    for (is_in_doubt, undoing) in [(true, Later::Go), (true, Later::MayStay), (false, Later::Stay)]
+    {
+        let storm = founded();
+        let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
+        let seq_of = |key| tenant.keyed(&commit, key).unwrap().seq;
+        let [early, _] = ["1", "2"].map(seq_of);
+        if is_in_doubt {
+            tenant.take_back(early, Later::MayStay);
+        }
+        let before = tenant.store.head().seq;
+        tenant.take_back(early, Later::Go);
+        let later = seq_of("3");
+        tenant.take_back(before, undoing);
+        assert!(is_unknown(&tenant.keyed(&commit, "2")), "{undoing:?}");
+        assert_eq!(seq_of("1"), early);
+        let stands = tenant.keyed(&commit, "3").is_ok_and(|it| it.seq == later);
+        assert_eq!(stands, undoing == Later::Stay);
+    }
 }
 
 /// Bug 1886.
@@ -352,10 +375,10 @@ fn a_late_replay_after_its_groups_restore_sends_no_letter_again() {
         tenant.wait(storm, 12);
         (seq, storm.received())
     };
-    tenant.take_back(send(&mut storm).0 - 1, true);
+    tenant.take_back(send(&mut storm).0 - 1, Later::Go);
     assert_eq!(send(&mut storm).1, ["1"]);
     let (reused, received) = send(&mut storm);
     assert_eq!(received, ["2"]);
-    tenant.take_back(reused, true);
+    tenant.take_back(reused, Later::Go);
     assert_eq!(send(&mut storm).1, ["3"]);
 }
