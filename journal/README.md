@@ -296,6 +296,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | [lulls.patch](patches/lulls.patch) | `443a7b50` | lulls |
 | [order-for-scans.patch](patches/order-for-scans.patch) | `edadb8cb` | busy-batches |
 | [waits.patch](patches/waits.patch) | `ae6f7b61` | waits |
+| [refuse-a-replaced-survivor.patch](patches/refuse-a-replaced-survivor.patch) | `eedb0c75` | bug 1894 |
 | [rootless-entries.patch](patches/rootless-entries.patch) | `a6097cd` | replication-speed |
 
 ## Probes: `probes/`

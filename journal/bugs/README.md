@@ -249,7 +249,7 @@ so a bug that touches two areas stands under only one.
 - [1875](1875-recipe-erases-a-group-and-then-refuses-for-a-harmless-rule.md) The recipe erases a group, and `load` then refuses for a harmless rule
 - [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
 
-## Letters (50)
+## Letters (51)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -301,8 +301,9 @@ so a bug that touches two areas stands under only one.
 - [1869](1869-burst-of-letters-passes-the-memory-bound.md) A burst of letters between many pairs passes the memory bound
 - [1872](1872-small-letters-after-an-outage-pass-the-memory-bound.md) Small letters that have waited out an outage take their sender to 2 GiB
 - [1873](1873-pools-dump-with-sealed-takes-an-old-copy-that-lacks-a-letter.md) A pool's dump with `--sealed` takes an old copy that lacks a letter
+- [1934](1934-letter-to-a-full-receiver-deletes-twice.md) A letter to a full receiver applied twice, and deleted a key that had been saved again
 
-## Retention, timers and holds (108)
+## Retention, timers and holds (109)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -412,6 +413,7 @@ so a bug that touches two areas stands under only one.
 - [1928](1928-timers-on-absent-keys-take-the-room-for-deletes.md) Timers on absent keys took a full disk's room for deletes
 - [1936](1936-rule-shows-as-a-range-delete.md) A rule's deletes show in feeds as a range delete
 - [1938](1938-loaded-equal-value-goes-with-another-lifes-timer.md) `load --overwrite` leaves a value with the shorter timer of another life of its key, if that life has an equal value
+- [1940](1940-gateways-of-two-releases-disagree-on-a-repeat.md) Across the upgrade, the repeat of a commit with a moved timer is still called another, at an old gateway or under an `id`
 
 ## Certificates and audit (32)
 

@@ -8,12 +8,14 @@ If a client gets a receipt from them, or a read, the partition must agree with i
 
 With `control` the survivor is one of the present members, and only the other two are suspended.
 With `zones` it is too, but two nodes of the catalogue sleep beside those two, and are recovered likewise.
+With `recreated` a backup of the replaced node is restored in its place, and the partition is recreated from that.
 """
 
 from isolation import isolate
 
 isolate(network=True)
 
+import shutil
 import signal
 import sys
 import time
@@ -86,12 +88,20 @@ sleepers = asleep + CATALOGUE[1:] * IS_ZONES
 for n in sleepers:
     NODES[n].send_signal(signal.SIGSTOP)
 cut([*sleepers, CLIENT], [n for n in (SURVIVOR, *CATALOGUE) if n not in sleepers])
+if is_recreated := "recreated" in sys.argv:
+    run("backup", "--dir", TMP / "0", "--to", TMP / "backup", "--durable", "--in-flight=keep")
+    shutil.rmtree(TMP / "0")
+    run("restore", "--from", TMP / "backup", "--dir", TMP / "0")
 if is_replaced:
     start(SURVIVOR)
 time.sleep(3)
 if IS_ZONES:
     force("catalogue", CATALOGUE[0], CATALOGUE[1:])
-force(0, SURVIVOR, asleep)
+if is_recreated:
+    words = "--recreate=0", f"a={ADDRS[SURVIVOR]}", "--accept-data-loss", f"--off={at(*asleep)[1]}"
+    run("cluster", "add-partition", *words, *at(CATALOGUE[0]))
+else:
+    force(0, SURVIVOR, asleep)
 run("put", *at(SURVIVOR), "--shard=0", "k", "new")
 time.sleep(3)
 
