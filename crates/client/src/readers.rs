@@ -47,8 +47,9 @@ impl Readers {
     }
 
     /// See [`Spread::stand_in`].
-    pub fn stand_in(&self, replica: usize, now: Instant) -> Option<(usize, Instant)> {
-        self.spread.stand_in(replica, self.route.leaders_turn(), self.backlogs(), now)
+    pub fn stand_in(&self, late: (usize, Instant), now: Instant) -> Option<(usize, Instant)> {
+        let (leader, absent) = (self.route.leaders_turn(), self.route.absent());
+        self.spread.stand_in(late, leader, absent, self.backlogs(), now)
     }
 
     /// Asks `replica` as well, unless its lane is full.

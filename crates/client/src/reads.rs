@@ -162,21 +162,20 @@ impl Traffic for Queries {
 
     fn hedge(&mut self, window: &mut Window<Request>) -> Duration {
         let Some(readers) = self.readers() else { return TICK };
-        let now = Instant::now();
-        let stand_in = readers.stand_in(self.replica, now);
-        let (from, mut longest, mut next_wait) = (self.unhedged, None, Duration::ZERO);
+        let (now, from) = (Instant::now(), self.unhedged);
         // The answered ones behind a read that is stuck are passed only once.
         self.unhedged = window.first_index() + window.len() as u64;
-        for (index, Slot { request, cost, is_named, .. }) in window.waiting_from(from) {
-            let Some((stand_in, _)) = stand_in.filter(|&(_, before)| request.queued < before)
-            else {
+        let mut waiting = window.waiting_from(from).filter(|it| !it.1.request.is_hedge).peekable();
+        let oldest = waiting.peek().map(|(_, slot)| (self.replica, slot.request.queued));
+        let stand_in = oldest.and_then(|oldest| readers.stand_in(oldest, now));
+        let (mut longest, mut next_wait) = (None, Duration::ZERO);
+        for (index, Slot { request, cost, is_named, .. }) in waiting {
+            let Some((other, _)) = stand_in.filter(|&(_, before)| request.queued < before) else {
                 (self.unhedged, next_wait) = (index, now - request.queued);
                 break;
             };
             longest.get_or_insert(now - request.queued);
-            if !request.is_hedge {
-                readers.hedge(stand_in, request.hedge(), *cost, *is_named);
-            }
+            readers.hedge(other, request.hedge(), *cost, *is_named);
         }
         // A replica that has stopped gives no answer to time.
         longest.inspect(|&wait| readers.spread.note(self.replica, wait));

@@ -7,6 +7,11 @@
 //! The leader helps only while both are far slower, and not if reads themselves have made them so.
 //! Those reads would slow its commits, and with them the followers, so they wait or are shed.
 //!
+//! A thousand clients that each have a read or two under way see a node slow down at the same moment,
+//! and none has a backlog. So the leader takes such reads only one at a time and while it stays quick,
+//! and gets no copy of one that is just waiting its turn. Each read is timed, and a follower that was
+//! slow is soon tried again, or one hiccup would leave the whole crowd on the other for many seconds.
+//!
 //! A read costs several times as much where it is not cached. So replicas that are all a little slow
 //! must keep their shards, or they make each other slower.
 
@@ -28,10 +33,14 @@ const PATIENCE: Duration = Duration::from_millis(40);
 const SWAMPED_FOR: Duration = Duration::from_millis(500);
 /// As [`WAIT_SLACK`], for the cost of its unanswered reads: about 150 gets.
 const BACKLOG_SLACK: usize = 32 << 10;
-/// One read in this many is timed. It is a prime, so that reads of shards in turn time each replica.
+/// Behind a smaller backlog every read is timed: about 20 gets.
+const FEW: usize = 4 << 10;
+/// Otherwise one in this many is. It is a prime, so that reads of shards in turn time each replica.
 const TIME_EVERY: usize = 17;
 /// One in this many goes to its usual replica even if that was slow or absent, to see whether it still is.
 const PROBE_EVERY: usize = TIME_EVERY * TIME_EVERY;
+/// A slow one is also tried once it has had nothing to answer for so many times its wait, or so long.
+const REST: (u32, Duration) = (4, Duration::from_millis(500));
 
 /// The balance between the followers is that of about so many reads.
 const MEMORY: i32 = 256;
@@ -47,10 +56,30 @@ pub(crate) struct Spread {
     lean: AtomicI32,
     /// How long each replica has lately taken, in microseconds.
     waits: [AtomicU64; REPLICAS],
+    heard: Mutex<Heard>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Heard {
     /// When the read that each answered last was queued, and when it was answered.
-    reached: Mutex<[Option<(Instant, Instant)>; REPLICAS]>,
+    reached: [Option<(Instant, Instant)>; REPLICAS],
     /// When each last said that it has too many reads.
-    swamped: Mutex<[Option<Instant>; REPLICAS]>,
+    swamped: [Option<Instant>; REPLICAS],
+    /// The shortest wait of any read.
+    least: Option<Duration>,
+}
+
+impl Heard {
+    /// Whether a replica that takes this long has next to no queue.
+    fn is_prompt(&self, micros: u64) -> bool {
+        Duration::from_micros(micros) <= 2 * self.least.unwrap_or_default() + WAIT_SLACK
+    }
+
+    /// Whether it is so long since `replica` answered, after such a wait, that it may have recovered.
+    fn has_rested(&self, replica: usize, micros: u64, now: Instant) -> bool {
+        let rest = REST.1.min(REST.0 * Duration::from_micros(micros));
+        self.reached[replica].is_some_and(|(_, answered)| now >= answered + rest)
+    }
 }
 
 impl Spread {
@@ -83,17 +112,27 @@ impl Spread {
         if may_need_leader && leader < REPLICAS && count.is_multiple_of(2 * PROBE_EVERY) {
             return (leader, true);
         }
+        let has_rested = |at: usize| self.heard.lock().has_rested(at, waits[at], Instant::now());
         let is_quick = |at: usize| best.is_some_and(|best| wait(at) <= slow_beside(waits[best]));
         let is_open = |&at: &usize| match at == leader {
             true => best.is_none_or(|best| {
                 may_need_leader && wait(best) > slow_beside(waits[at]) + PATIENCE
             }),
-            false => (is_quick(at) && !absent[at]) || is_probe,
+            false => {
+                is_probe || !absent[at] && (is_quick(at) || backlogs[at] == 0 && has_rested(at))
+            }
         };
         let open = choices.into_iter().filter(is_open);
         let least = open.clone().map(|at| backlogs[at]).min().unwrap_or(0);
         let chosen = open.into_iter().find(|&at| backlogs[at] <= 2 * least + BACKLOG_SLACK);
-        (chosen.unwrap_or(choices[0]), count.is_multiple_of(TIME_EVERY))
+        let chosen = chosen.unwrap_or(choices[0]);
+        let may_relieve =
+            may_need_leader && backlogs[chosen] > 0 && backlogs.get(leader) == Some(&0);
+        let is_prompt = || self.heard.lock().is_prompt(waits[leader]);
+        if may_relieve && (is_open(&leader) && is_prompt() || has_rested(leader) && !is_prompt()) {
+            return (leader, true);
+        }
+        (chosen, backlogs[chosen] < FEW || count.is_multiple_of(TIME_EVERY))
     }
 
     /// Whether a read of `shard` should go to the odd shards' follower. Callers that race lose a count.
@@ -107,39 +146,53 @@ impl Spread {
 
     /// The best replica other than `replica`, and the time before which a read was queued if it is
     /// late. That is also before one that this other has answered, or a stall of them all would
-    /// double their load.
+    /// double their load. One that has nothing to answer is tried with the `oldest` alone.
     pub fn stand_in(
         &self,
-        replica: usize,
+        (replica, oldest): (usize, Instant),
         leader: usize,
+        absent: [bool; REPLICAS],
         backlogs: [usize; REPLICAS],
         now: Instant,
     ) -> Option<(usize, Instant)> {
-        let reached = *self.reached.lock();
-        let answers = reached[replica].is_some_and(|(_, answered)| now < answered + WAIT_SLACK);
+        let reached = self.heard.lock().reached;
+        let answered_in = |time| reached[replica].filter(|&(_, answered)| now < answered + time);
+        let answers = answered_in(WAIT_SLACK).is_some();
+        // While it moves, the reads that were queued after this are only waiting their turn.
+        let usual = Duration::from_micros(self.waits[replica].load(Relaxed));
+        let passed = answered_in(usual.max(WAIT_SLACK + PATIENCE)).map_or(now, |it| it.0);
+        let may_lead = |at: usize| at == leader || absent[at];
         let others = (1..REPLICAS).map(|step| (replica + step) % REPLICAS);
-        let others = others.filter(|&at| at != leader || !self.is_swamped(replica));
+        let others = others.filter(|&at| !(may_lead(at) && self.is_swamped(replica)));
         let offers = others.filter_map(|at| {
             let reached = if backlogs[at] == 0 { now } else { reached[at]?.0 };
-            let patience = if answers || at == leader { PATIENCE } else { Duration::ZERO };
+            let patience = if answers || may_lead(at) { PATIENCE } else { Duration::ZERO };
             let slow = now.checked_sub(slow_beside(self.waits[at].load(Relaxed)) + patience)?;
-            Some((at, reached.min(slow)))
+            Some((at, reached.min(slow).min(if may_lead(at) { passed } else { now })))
         });
-        offers.max_by_key(|&(_, before)| before)
+        let (at, before) = offers.max_by_key(|&(at, before)| (before, !absent[at]))?;
+        let trial = oldest + Duration::from_nanos(1);
+        Some((at, before.min(reached[at].map_or(trial, |(queued, _)| queued.max(trial)))))
     }
 
     /// Notes that `replica` has answered a read that was `queued` then.
     pub fn reach(&self, replica: usize, queued: Instant, now: Instant) {
-        self.reached.lock()[replica] = Some((queued, now));
+        let (mut heard, lately, wait) = (self.heard.lock(), &self.waits[replica], now - queued);
+        // What it took before its rest says nothing any more.
+        if heard.has_rested(replica, lately.load(Relaxed), queued) {
+            lately.fetch_min(wait.as_micros() as u64, Relaxed);
+        }
+        heard.reached[replica] = Some((queued, now));
+        heard.least = Some(heard.least.map_or(wait, |least| least.min(wait)));
     }
 
     pub fn note_swamped(&self, replica: usize, now: Instant) {
-        self.swamped.lock()[replica] = Some(now);
+        self.heard.lock().swamped[replica] = Some(now);
     }
 
     /// Whether `replica` has lately said that it has too many reads.
     pub fn is_swamped(&self, replica: usize) -> bool {
-        self.swamped.lock()[replica].is_some_and(|at| at.elapsed() < SWAMPED_FOR)
+        self.heard.lock().swamped[replica].is_some_and(|at| at.elapsed() < SWAMPED_FOR)
     }
 
     pub fn note(&self, replica: usize, wait: Duration) {
@@ -151,6 +204,9 @@ impl Spread {
 fn slow_beside(micros: u64) -> Duration {
     2 * Duration::from_micros(micros) + WAIT_SLACK
 }
+
+#[cfg(test)]
+mod crowd_tests;
 
 #[cfg(test)]
 mod tests {
@@ -213,7 +269,11 @@ mod tests {
     async fn the_leader_is_spared_while_the_followers_say_that_reads_swamp_them() {
         let (spread, full) = (Spread::default(), 2 * BACKLOG_SLACK);
         tokio::time::advance(Duration::from_secs(1)).await;
-        let stand_in = || spread.stand_in(1, 0, [0, full, full], Instant::now()).map(|it| it.0);
+        let stand_in = || {
+            spread
+                .stand_in((1, Instant::now()), 0, [false; 3], [0, full, full], Instant::now())
+                .map(|it| it.0)
+        };
         (1..REPLICAS).for_each(|replica| spread.note_swamped(replica, Instant::now()));
         assert_eq!(shares(&spread, [1, 100, 100])[0], 0);
         assert_eq!(spread.choose(0, 0, [false; 3], [0, full, full]).0, 1);
@@ -254,10 +314,16 @@ mod tests {
         let (spread, stalled) = (Spread::default(), Instant::now());
         let now = stalled + Duration::from_secs(1);
         (0..REPLICAS).for_each(|replica| spread.reach(replica, stalled, stalled));
-        assert_eq!(spread.stand_in(0, 0, [1; 3], now).unwrap().1, stalled);
-        assert_eq!(spread.stand_in(0, 0, [1, 0, 1], now), Some((1, now - WAIT_SLACK)));
+        assert_eq!(spread.stand_in((0, now), 0, [false; 3], [1; 3], now).unwrap().1, stalled);
+        assert_eq!(
+            spread.stand_in((0, now), 0, [false; 3], [1, 0, 1], now),
+            Some((1, now - WAIT_SLACK))
+        );
         spread.reach(2, now, now);
-        assert_eq!(spread.stand_in(0, 0, [1; 3], now), Some((2, now - WAIT_SLACK)));
+        assert_eq!(
+            spread.stand_in((0, now), 0, [false; 3], [1; 3], now),
+            Some((2, now - WAIT_SLACK))
+        );
     }
 
     #[test]
@@ -265,7 +331,7 @@ mod tests {
         let (spread, now) = (Spread::default(), Instant::now() + Duration::from_secs(1));
         assert_eq!(shares(&spread, [1, 20, 25]), [0, 3000, 3000]);
         spread.reach(1, now - Duration::from_millis(20), now);
-        let late = |now| now - spread.stand_in(1, 0, [0, 1, 1], now).unwrap().1;
+        let late = |now| now - spread.stand_in((1, now), 0, [false; 3], [0, 1, 1], now).unwrap().1;
         assert_eq!(late(now), WAIT_SLACK + PATIENCE);
     }
 }
