@@ -1110,7 +1110,7 @@ so a bug that touches two areas stands under only one.
 - [1880](1880-leader-with-no-lease-cannot-be-forced.md) A leader that could get no lease could not be forced on
 - [1891](1891-leader-that-only-tenants-have-lost-keeps-its-place.md) A leader that only limited certificates have lost keeps its place
 
-## Memory and overload (21)
+## Memory and overload (22)
 
 - [77](077-memory-passes-its-bound.md) Memory passed `--memory` plus 128 MiB
 - [90](090-overload-in-bursts.md) An overload was not shed if answers came in bursts, and was fatal to a Python read
@@ -1133,6 +1133,7 @@ so a bug that touches two areas stands under only one.
 - [1827](1827-unread-errors-pass-the-gateways-memory.md) A gateway's errors repeat the request, and are not counted
 - [1892](1892-commits-that-wait-fill-a-gateways-memory.md) Commits that wait for a dead partition fill a gateway's memory
 - [1908](1908-deleting-timed-keys-passes-the-memory-bound.md) A commit that deletes many keys with timers takes a node past its memory bound
+- [1942](1942-overload-in-bursts-is-not-shed.md) An overload that came in bursts was not shed until the queue was full
 
 ## The network (20)
 

@@ -30,6 +30,12 @@ pub(super) struct Backlog {
     pub cost: usize,
 }
 
+impl Backlog {
+    fn passes(self, other: Self, by_cost: usize) -> bool {
+        self.count > other.count && self.cost > other.cost.saturating_add(by_cost)
+    }
+}
+
 /// One message of answers.
 pub(super) struct Answered {
     /// The backlog just before it, and the wait of the oldest request there.
@@ -49,6 +55,8 @@ pub(super) struct Overload {
     highest: Backlog,
     /// Periods of growth less periods of relief, up to [`SUSTAINED`].
     growth: u32,
+    /// The last period of growth, unless the lane has been empty since.
+    crest: Option<Crest>,
     /// The cost that a period has had answered lately, and the share of it in which requests waited.
     answered: f64,
     busy: f64,
@@ -60,6 +68,13 @@ pub(super) struct Overload {
     /// The length of the last period, if it was a long wait for answers. One alone is an outage, and
     /// several in a row are the node's pace.
     gap: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Crest {
+    ended: Instant,
+    peak: Backlog,
+    growth: u32,
 }
 
 struct Period {
@@ -90,6 +105,7 @@ impl Overload {
             period: Period::new(now),
             highest: Backlog::default(),
             growth: 0,
+            crest: None,
             answered: 0.0,
             busy: 0.0,
             heard: now,
@@ -136,13 +152,21 @@ impl Overload {
             std::mem::replace(&mut self.period, Period::new(now));
         let spare = idle.div_duration_f64(now - began);
         let turned_away = turned_away && spare < SPARE;
-        let has_grown = peak.count > self.highest.count && peak.cost > self.highest.cost;
+        let has_grown = peak.passes(self.highest, 0);
+        self.crest.take_if(|crest| !idle.is_zero() || now > crest.ended + LONG_WAIT);
+        // The ebb between two bursts was no relief, if the second leaves clearly more behind.
+        if let Some(crest) = self.crest.filter(|it| peak.passes(it.peak, self.capacity() / 4)) {
+            self.growth = self.growth.max(crest.growth);
+        }
         self.gap = Some(now - began).filter(|&gap| gap >= LONG_WAIT && longest_wait >= LONG_WAIT);
         let periods = if self.gap.is_some() { SUSTAINED / 2 } else { 1 };
         self.growth = match has_grown || turned_away {
             true => SUSTAINED.min(self.growth + self.haste * periods),
             false => self.growth.saturating_sub(periods.max(idle.div_duration_f64(PERIOD) as u32)),
         };
+        if has_grown {
+            self.crest = Some(Crest { ended: now, peak, growth: self.growth });
+        }
         if has_grown || self.growth == 0 {
             self.highest = peak;
         }
@@ -265,6 +289,15 @@ mod tests {
             let fate = run(offered, |now| if now < 8_000 { 1 } else { CAPACITY });
             assert!(fate(0..8_000).refused > 0);
             assert_eq!(fate(13_000..30_000).refused, 0, "{burst} every {every} ms");
+        }
+    }
+
+    #[test]
+    fn an_overload_that_comes_in_bursts_is_shed_and_bursts_that_only_fill_the_node_are_not() {
+        for every in [500, 1_000, 1_500] {
+            let bursts = |rate| move |now, _| rate * every * usize::from(now % every == 0);
+            assert!(run(bursts(2), |_| 1)(0..10 * every).refused > 0, "every {every} ms");
+            assert_eq!(run(bursts(1), |_| 1)(0..30_000).refused, 0);
         }
     }
 
