@@ -16,4 +16,4 @@ What is left is [bug 1940](1940-gateways-of-two-releases-disagree-on-a-repeat.md
 
 **Test.** Script in CI: wrong/new-gateway-takes-a-saved-commit-for-another
 
-**Cost.** A keyed commit with a timer before another operation is parsed twice. Others pay one pass over their operations. For such a commit, a key that was used for one which differs only in which operation has the timer gives that one's receipt, as in 0.6.0.
+**Cost.** A keyed commit with a timer before another operation is parsed twice. Others pay one pass over their operations: in three runs each on a crowded machine, a gateway's CPU for a timed put was 197 to 201 µs against 186 to 196 before, and for 200 of them 488 to 553 against 455 to 516. For such a commit, a key that was used for one which differs only in which operation has the timer gives that one's receipt, as in 0.6.0.
