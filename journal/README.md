@@ -25,6 +25,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [small-node-tails](commits/small-node-tails.md) | Stray reads, filling trees during the sync, and bursts of background work |
 | [slowest-hundredth](commits/slowest-hundredth.md) | Counting the slow commits, the last run's inodes, and switches that flip within a run |
 | [production-setting](commits/production-setting.md) | One setting for every headline, and what its slowest commits wait for. The prototypes are [tail-study.patch](patches/tail-study.patch) and [cpu-study.patch](patches/cpu-study.patch) |
+| [thousand-clients](commits/thousand-clients.md) | Measuring with 1,000 clients: the generator, the floor of a lone request, and where the time goes |
 | [slow-log](commits/slow-log.md) | Stamps on each batch, so that a slow request says what it waited for |
 | [busy-batches](commits/busy-batches.md) | Fewer batches on a busy machine, a quicker decoder, and a trial of ordering keys only for scans |
 | [production-rows](commits/production-rows.md) | Where a commit's time goes on one machine, requests that were decoded twice, sixteen switches that gained little, and the spikes |

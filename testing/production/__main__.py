@@ -21,11 +21,12 @@ was due. `reads` is their median and p99. `start` is the answers of the first fi
 missed. Then come, leader first, each copy's CPU for a commit, its `callers`' threads' CPU for each
 commit or read that it answered, and the share of its cores that was busy; the leader's disk bytes
 for a commit; and the most memory of any. `client` is the generators' µs for each commit or read,
-and `making` the part of that in the threads that make, submit and check them. After a fault come
-the longest wait, and the time until the rate held `again`.
+and `making` the part of that in the threads that make, submit and check them. Their `busy` is that
+of their cores, and of their busiest thread. After a fault come the longest wait, and the time until
+the rate held `again`.
 
-A run marked † measured the machine: the generators were `late`, their cores were full or shared
-with the copies, or the host had `stolen` some.
+A run marked † measured the machine: the generators were `late`, a thread or the cores of theirs
+were full, they shared the copies' cores, or the host had `stolen` some.
 """
 
 import argparse
@@ -77,7 +78,7 @@ def parse() -> argparse.Namespace:
     add("--images", default="/dev/shm", help="holds the disks: 4 GB each at 25,000/s [/dev/shm]")
     add("--cpus", type=cpu_list, help="the copies take the first of these, and the load the rest")
     add("--share-cores", action="store_true", help="with too few cores: only CPU figures count")
-    add("--processes", type=int, help="that hold the clients [one a core, and at least 10]")
+    add("--processes", type=int, help="that hold the clients [10, or more for a large load]")
     add("--serve", action="append", default=[], help="a flag for the nodes: --serve=--history=1h")
     add("--load", action="append", default=[], help="a flag for `bench`: --load=--reads=0")
     add(

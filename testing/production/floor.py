@@ -21,6 +21,7 @@ def create(copies: list[Copy], floor: Path, flags: list[str]) -> list[Copy]:
     for copy, record in zip(copies, records, strict=True):
         command = [floor, "copy", "--listen", record, "--file", copy.home / "record"]
         command += ["--fsync-delay=1ms", "--callers", copy.addr, "--barriers", barriers, *flags]
+        command += ["--threads", len(copy.cores)]
         command += ["--followers", ",".join(records[1:])] * (copy is copies[0])
         with (copy.home.parent / "log").open("a") as log:
             copy.process = copy.launcher.start([*on(copy.cores), *command], stderr=log)

@@ -13,8 +13,10 @@ from result import Json
 from setting import Setting
 from waits import Slice
 
-# Clients that share a process share its threads, so there is one for each core, and at least these.
-PROCESSES = 10
+# Clients that share a process share its threads. So there are at least so many, and more while
+# there are cores, until none has more clients or commits a second than this. Still more would be
+# mostly idle, unlike an application server, and each answer would have to wake a core.
+PROCESSES, MOST_CLIENTS, MOST_RATE = 10, 100, 2500
 # The time that is left for connecting: so many seconds, and these for each client on each core.
 CONNECT_SECONDS, CLIENT_SECONDS = 3.0, 0.01
 # How far from the agreed time a generator may start.
@@ -29,7 +31,8 @@ class Generators:
     ) -> None:
         self.cores, self.seconds = sorted(os.sched_getaffinity(0)), args.seconds
         clients, cores = setting.clients or 1, len(self.cores)
-        count = min(clients, args.processes or max(PROCESSES, cores))
+        wanted = max(clients // MOST_CLIENTS, setting.rate // MOST_RATE)
+        count = min(clients, args.processes or max(PROCESSES, min(wanted, cores)))
         self.begin = round(time.time() + CONNECT_SECONDS + CLIENT_SECONDS * clients / cores, 1)
         addrs = ",".join(copy.addr for copy in copies)
         flags = ["--addr", addrs, "--start-at", self.begin, "--duration", args.seconds]

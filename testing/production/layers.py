@@ -18,7 +18,7 @@ LAYERS = {
     "allocator": r"^_?mi_|alloc::alloc|__rust_\w*alloc|^(__libc_|_int_|c)?(malloc|free|realloc)",
     "copies": r"mem(cpy|move|set|cmp)",
     "clock": r"clock_gettime|vdso|Timespec",
-    "making": r"shardroot_load|shardroot_cli|hdrhistogram",
+    "making": r"shardroot_load|shardroot_cli::|hdrhistogram",
     "store": r"shardroot_(store|tree|disk)",
     "ours": r"shardroot_",
     "http2": r"\b(h2|hyper\w*|tonic|http\w*|tower\w*|prost)::",
@@ -34,7 +34,9 @@ def layer_of(function: str) -> str:
 
 def short(function: str) -> str:
     """Its last two names."""
-    return "::".join(re.findall(r"\w+", re.sub(r" as [\w:]+|\{\{\w+\}\}", "", function[4:]))[-2:])
+    return "::".join(
+        re.findall(r"\w+", re.sub(r" as [\w:]+|\{\{\w+\}\}|\.\w+\.\d+", "", function[4:]))[-2:]
+    )
 
 
 process, kinds, top = sys.argv[1], sys.argv[2].split(","), int([*sys.argv[3:], 10][0])

@@ -12,8 +12,8 @@ Json = dict[str, Any]
 
 # A rate holds if no request fails, and the slowest 1% wait at most so many ms.
 COMMITS_P99, READS_P99 = 10.0, 15.0
-# Beyond any of these, a run measured the machine: the generators' own p99 in ms, the share of their
-# cores' time that was busy, and the share of all cores' time that their host withheld.
+# Beyond any of these, a run measured the machine: the generators' own p99 in ms, the share of the
+# time that their cores or one thread was busy, and the share that the host withheld all cores.
 LATE_P99, LOAD_BUSY_SHARE, STOLEN_SHARE = 1.0, 0.9, 0.002
 # A new store's first seconds count, and are also reported apart.
 START_SECONDS = 5
@@ -44,7 +44,8 @@ class LoadCost:
     micros: float
     # The part of that in the threads that make, submit and check requests.
     making_micros: float
-    busy_share: float
+    # Of their cores, and of their busiest thread.
+    busy_shares: tuple[float, float]
 
 
 @dataclass
@@ -79,7 +80,7 @@ class Result:
     @property
     def mark(self) -> str:
         is_late = wait(self.steady.lateness, 0.99) > LATE_P99
-        is_short = self.stolen_share > STOLEN_SHARE or self.load.busy_share > LOAD_BUSY_SHARE
+        is_short = self.stolen_share > STOLEN_SHARE or max(self.load.busy_shares) > LOAD_BUSY_SHARE
         return "†" * (is_late or is_short or self.shares_cores)
 
     def recovery(self, fault_at: int) -> str:
@@ -114,7 +115,8 @@ class Result:
             f"p99.9={wait(steady.commits, 0.999):.1f} usual={statistics.median(p99s):.1f} "
             f"slow={sum(it > COMMITS_P99 for it in p99s)}/{len(p99s)} | {' '.join(costs)} "
             f"| client={self.load.micros:.1f} making={self.load.making_micros:.1f} "
-            f"busy={self.load.busy_share:.0%} late={wait(steady.lateness, 0.99):.1f} "
+            f"busy={'/'.join(f'{it:.0%}' for it in self.load.busy_shares)} "
+            f"late={wait(steady.lateness, 0.99):.1f} "
             f"stolen={self.stolen_share:.1%} "
             f"failed={self.count('errors')} wrong={self.count('wrong')}"
             f"{self.recovery(self.fault_at) if self.fault_at else ''}{self.standbys}"

@@ -106,7 +106,9 @@ def measure(args: Namespace, load: Generators, copies: list[Copy], faults: list[
         # The floor has no metrics, and its followers share the reads evenly.
         own_reads = now.reads - then.reads if copy.command else reads // 2 * (copy is not copies[0])
         requests = own_reads + commits * (copy is copies[0])
-        callers = micros([threads], "callers") / requests if requests > 0 else math.nan
+        callers = micros([threads], "callers") / max(1, requests)
+        # A fault moves the commits to another copy, and starts the counts again.
+        callers = math.nan if faults else callers
         costs.append(Cost(1e6 * cpu / commits, callers, busy, written / commits, copy.peak_bytes()))
     if args.threads:
         for name, threads in zip(["leader", "follower", "follower"], nodes, strict=False):
@@ -118,7 +120,9 @@ def measure(args: Namespace, load: Generators, copies: list[Copy], faults: list[
     if args.each_second:
         print_each_second(slices)
     requests, fault_at = commits + reads, min(steps, default=None)
-    spent = LoadCost(micros(clients) / requests, micros(clients, "load") / requests, load_busy)
+    busiest = max(it.ran_ns for of in clients for it in of.used()) / 1e9 / args.seconds
+    making = micros(clients, "load") / requests
+    spent = LoadCost(micros(clients) / requests, making, (load_busy, busiest))
     shares_cores = not set(load.cores).isdisjoint(copies[0].cores)
     return Result(args.seconds, slices, reports, costs, spent, stolen, shares_cores, fault_at)
 

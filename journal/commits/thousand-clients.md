@@ -1,0 +1,83 @@
+# Measuring with a thousand clients
+
+Every application server calls every partition, so a partition's requests come one at a time, on thousands of connections. Our headlines came from four to nine clients, which gather many requests into a message.
+This entry has the benchmark that replaced those, the least that such a request can cost, and where the time goes.
+
+Unless it says otherwise, a run is `testing/production 4:customer:25000` with 1,000 clients, on a 32-core AMD EPYC virtual machine that ran nothing else, with thin LTO. No answer was wrong. Waits are in ms.
+
+## The generator
+
+| It had | What that did | It now has |
+|---|---|---|
+| All clients in one process | Its queues were part of each wait | Ten processes or more. Each takes a `--part` of the rate, the conversations and the clients |
+| A p99 for each process | Those cannot be merged | Each second's histograms, or each tenth's under a fault, whose counts are added |
+| A second generator after five seconds | It dialled 1,000 more clients during the first five, and started late with no word if that took long | One generator. A late start is an error |
+| New clients for each of its three phases, one after another | See below | One set, opened 16 at a time |
+| 256 empty commits to connect a client, and no read | A run began with 256,000 commits, and still dialled its followers in the first second | One empty commit for each partition, and a read at each follower. Both are repeated every two seconds until the start |
+| Clients that took turns | Each one's requests were evenly spaced | A client drawn for each request, so each has a Poisson process of its own |
+| A room for each process | `crowd`'s one live channel would have become ten | Parts share a room |
+
+**Why three of twenty generators once did not end.** After the timed part, a generator reads some keys back. For that it opened all of its clients anew, one at a time, and gave each up to 5 s to get its 256 commits through a partition that the other generators still filled.
+So 100 clients could take 500 s. Those runs were not kept, so this is the cause that we could show, and not one that we saw there. With a lone node paused just before a run's end, the old generator ended after 106 s with 6 clients and 226 s with 30. The new one takes 66 s with either, which is two timeouts and one question about the node's CPU.
+
+**The first seconds** of a run now have a new store, new processes and a machine that was idle. They have no dialling, search or new stream. So the benchmark does not show what 1,000 clients that start at once cost.
+
+**It is still an open loop.** A wait counts from when the request was due, and a client may have several requests in flight. A generator's thread sleeps at least 250 µs between its looks at the clock, which counts against us. In that time it has about four requests for its 100 clients, so hardly any two share a message.
+
+## The floor
+
+`testing/floor` has the same callers: the generator's threads and histograms, and a connection from each client to each copy. A request is fixed bytes on plain TCP, with one receive and one send at each end.
+A thread takes a turn at most every 500 µs, and all of a turn's reads share one round trip to the leader. Nothing is looked up, encoded or checked. These are single runs of 10 or 15 s, with 20 generators and two threads at a follower.
+
+| The floor | Commits' p50, p99 | Reads' | A follower's µs for a read | The leader's for a commit | A client's for a request |
+|---|---|---|---|---|---|
+| **25,000/s** | 2.8, 3.4 | 1.5, 2.2 | **21.8** | 23.2 | **29.5** |
+| With no pause between turns | 2.2, 3.2 | 0.5, 4.5 | 27.0 | 28.3 | 30.7 |
+| 3,000 clients | 2.8, 3.8 | 1.5, 3.5 | 23.0 | 25.2 | 30.4 |
+| 50,000/s, which fills both threads | 4.9, 42 | 10, 45 | 15.8 | 18.7 | 22.0 |
+
+**Wrong guess: one receive and one send cost 5 to 8 µs.** They cost 22 here. In a profile on another machine, 90% of that thread was the kernel's. On loopback a send also runs the other end's receive and wakes its thread, and each of 3,000 sockets is cold by the time that it is used again.
+So the target of 15 µs for a lone read is under this machine's floor. A figure under the floor only shows that requests have begun to share messages, as they do once a thread is full.
+
+## Where the time went at the start
+
+The build is `eedb0c75`, under its own client in 20 processes, for 40 s. One partition has one end, so each phase has its typical request and its slowest hundredth.
+
+| | Ours | The limit, which is the floor |
+|---|---|---|
+| A commit's median and p99 | 27, 340 | 2.8, 3.4 |
+| A read's | 131, 221 | 1.5, 2.2 |
+| A commit's mean inside the leader: the queue, order, write, record, sync, and then a follower | 0.7, 0.3, 0.4, 0.1, 1.4, 0.7 | |
+| … the buckets of their p99s | 4, 4, 4, 1, 4, 4 | |
+| A read's mean inside a follower: gathering, its barrier, the queue and the answer | 0.4, **33**, 0.01, 0.02 | |
+| The leader's µs for a commit and five reads, and a follower's | 127, 117 | 42, 62 |
+| Their cores are busy | 80%, 74% | 26%, 38% |
+| The leader's µs running + waiting for a core: **callers, of the 80 that two threads have** | **74.7** + 4.3 | 23.2 + 2.1 |
+| … the network's thread; commit threads | 22.6 + 4.8; 18.4 + 10.3 | 18.5 + 12.9 for all the rest |
+| … syncs and the helper; reads from the disk's threads and background work | 6.8 + 5.8; 4.3 + 11.8 | |
+| A follower's: **callers, of 80** | **79.8** + 0.4 | 54.7 + 1.2 |
+| … the network's thread; commit threads | 13.3 + 4.0; 11.9 + 6.3 | 7.5 + 4.2 for all the rest |
+| … syncs and the helper; the others | 6.6 + 4.5; 4.2 + 11.7 | |
+| A client's µs for a request: its own thread; the one that makes and submits it | 67; 23 | 11; 18 |
+
+**Why the last were last.** They waited for a callers' thread. A follower's two never sleep, while a core is idle. A read's wait for its barrier includes its wait for that thread's next look at it. The stages of a commit add up to 3.6 ms of its median of 27.
+The followers are so slow that clients send reads to the leader, whose two threads then fill too. Half the rate fills them as well: at 12,500/s a read costs 62 µs, since fewer share a message, and the p99 was 186.
+
+These are 6 s of `perf` in another run, by `testing/production/layers.py`, in percent of each thread's time. A function counts with all that was inlined into it.
+
+| | The kernel | tokio and futures | h2, hyper and tonic | Our code | The store | The allocator and copies | The rest |
+|---|---|---|---|---|---|---|---|
+| A follower's callers | 37 | 15 | 11 | 13 | 7 | 7 | 10 |
+| The leader's callers | 34 | 15 | 11 | 14 | 4 | 8 | 13 |
+| A client's own thread | 37 | 17 | 19 | 14 | | 5 | 8 |
+| The thread that makes and submits | 34 | 3 | 1 | 31 | | 15 | 16 |
+
+At a node the largest function is the kernel's waking of another core, with 7 to 9%. None of ours has 3%.
+
+## Is it the generator that we measure?
+
+- With the floor's nodes, the same threads and clocks give a p99 of 3.4 ms. So they add under 1 ms.
+- Under `eedb0c75` the generators' 20 cores were 63 to 68% busy, and 0.9 to 1.2 ms late at p99. With 3,000 clients or 50,000/s they were 86 to 93% busy and 3 to 4 ms late, so those runs are marked.
+- **Making a request and checking its answer is cheap already.** With few clients, that thread takes 6.2 µs for a request, with the client's `submit`. Its other 17 µs among 1,000 clients are for waking itself and the client's thread, and for cold memory. So we left the making alone.
+- **The number of processes does matter.** On `41dc9a44`, ten took 66 µs for a request where twenty took 85, and the follower 41 for a read in place of 44. A thread that is mostly idle has to be woken for each answer.
+  An application server makes 45,000 requests a second, so ten processes of 15,000 are nearer to it. Ten is now the default for this row, and a run is marked if any thread of theirs is 90% busy.
