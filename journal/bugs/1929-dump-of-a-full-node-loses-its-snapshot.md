@@ -9,6 +9,6 @@ Found by: CI
 
 **Fix.** None was tried. The room that such a pin holds is what a full disk needs for deletes. The dump fails, and says to start again.
 
-**Test.** `stuck/full-lone-node-erases-nothing-after-a-restart once` is the script as it was, and shows this now and then. Without `once` it starts again after that one error, and still guards bug 1188. That is not always enough: on a crowded machine, 2 of 30 runs lost the second snapshot too, and got through at the third dump.
+**Test.** `stuck/full-lone-node-erases-nothing-after-a-restart once` is the script as it was, and shows this now and then. Without `once` it starts again after that one error, for up to 15 s, and still guards bug 1188. One more try was not enough: on a crowded machine, 2 of 30 runs lost the second snapshot too.
 
 **Cost.** None.
