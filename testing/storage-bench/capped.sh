@@ -17,5 +17,6 @@ leave() {
 # The filler's own bookkeeping takes memory, so most of it goes in first.
 leave $(($1 + 2048))
 leave "$1"
+export CAPPED_MEMORY="$1MiB"
 shift
 "$@"

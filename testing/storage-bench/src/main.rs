@@ -22,7 +22,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use shardroot_store::disk::OsDisk;
-use shardroot_store::env::{Env, resident_bytes};
+use shardroot_store::env::{Env, memory_limit, resident_bytes};
 use shardroot_store::{Options, Store};
 
 use crate::traffic::{Habits, Traffic};
@@ -38,6 +38,10 @@ struct Args {
     /// The store's memory budget.
     #[arg(long, default_value = "64MiB")]
     memory: ByteSize,
+    /// The memory that `capped.sh` has left. The store cannot see that, and decides by it whether to
+    /// use the page cache.
+    #[arg(long, env = "CAPPED_MEMORY")]
+    machine: Option<ByteSize>,
     /// The shard count. 32 for 14 GB is about 4,096 for 2 TB.
     #[arg(long, default_value_t = 32)]
     shards: u32,
@@ -111,7 +115,8 @@ impl Args {
             history: Some(self.live.0 / 50),
             ..Options::creating()
         };
-        let disk = OsDisk::new(&self.dir).with_sync_delay(self.fsync_delay);
+        let machine = self.machine.map_or_else(memory_limit, |it| it.0);
+        let disk = OsDisk::new(&self.dir).with_sync_delay(self.fsync_delay).with_memory(machine);
         Ok(Store::open_in(Env::os_with(Arc::new(disk)), options)?)
     }
 

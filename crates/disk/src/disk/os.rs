@@ -35,6 +35,7 @@ pub struct OsDisk {
     dir: PathBuf,
     sync_delay: Duration,
     shuns_inotify: bool,
+    memory: Option<u64>,
     claim: OnceLock<Arc<Claim>>,
     watch: RwLock<Weak<OsWatch>>,
     /// Held for each sync of the commit log, where the file system cannot overlap them.
@@ -61,12 +62,19 @@ impl OsDisk {
     /// The directory `dir`, which need not exist yet.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
         let (sync_delay, shuns_inotify, claim, watch, sync_turn, marked) = Default::default();
-        Self { dir: dir.into(), sync_delay, shuns_inotify, claim, watch, sync_turn, marked }
+        let (dir, memory) = (dir.into(), None);
+        Self { dir, sync_delay, shuns_inotify, memory, claim, watch, sync_turn, marked }
     }
 
     /// Makes every sync take this much longer, so that a test rig can stand in for a slower disk.
     pub fn with_sync_delay(self, sync_delay: Duration) -> Self {
         Self { sync_delay, ..self }
+    }
+
+    /// Says how much [memory](Disk::memory) there is, so that a test rig can stand in for a smaller
+    /// machine.
+    pub fn with_memory(self, bytes: u64) -> Self {
+        Self { memory: Some(bytes), ..self }
     }
 
     /// Watches the directory as it would if its user had no inotify queue left. For tests.
@@ -332,7 +340,7 @@ impl Disk for OsDisk {
     }
 
     fn memory(&self) -> u64 {
-        crate::env::memory_limit()
+        self.memory.unwrap_or_else(crate::env::memory_limit)
     }
 
     fn may_have_journal(&self) -> bool {
