@@ -134,8 +134,14 @@ impl Shard {
         }
         let claimed = self.claims.iter().map(|claim| *claim.merge.runs.end()).max();
         let sizes = self.sizes_above(claimed.max(self.blocked()));
-        let mut tier =
-            self.windows.map_or_else(|| policy::next_tier(&sizes), |it| it.next(&sizes))?;
+        let mut tier = match self.windows {
+            None => policy::next_tier(&sizes),
+            // Reads alone must cause no write.
+            Some(windows) if self.flush_bytes == 0 => windows.next(&sizes),
+            Some(windows) => {
+                windows.next(&sizes).or_else(|| windows.next_for_scans(&runs[..sizes.len()]))
+            }
+        }?;
         // The first run above those with other forms has only strays, and would keep the shard from
         // its windows. So they are taken along, once that at most doubles a merge.
         let forms = |run: &Run| run.tables.first().map(|table| table.bands.forms);

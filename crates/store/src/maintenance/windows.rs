@@ -24,6 +24,10 @@ const LEAST_FLUSHES: u64 = 4;
 /// Beyond this many runs the cheapest few merge, sealed or not.
 const MOST_RUNS: usize = 96;
 
+/// A merge of so many bytes costs about as much as one more block does a scan:
+/// journal/reads/merges-for-scans.md.
+const DETOUR_BYTES: u64 = 1024;
+
 /// The sizes that make a window in one shard.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Windows {
@@ -66,6 +70,19 @@ impl Windows {
     /// So many `runs`, as the depth at which a shard without windows is as far behind.
     pub fn depth(self, runs: usize) -> usize {
         runs.saturating_sub(MOST_RUNS - DEEP)
+    }
+
+    /// The most of the newest open `runs` whose [detours](Run::detours) have cost as much as their
+    /// merge would. So merges for scans never cost more than those scans have.
+    pub fn next_for_scans(self, runs: &[Run]) -> Option<Range<usize>> {
+        let open = runs.iter().take_while(|run| !self.seals(self.size_of(run)));
+        let (mut paid, mut bytes) = (0, 0);
+        let is_paid = |run: &Run| {
+            (paid, bytes) = (paid + run.detours() * DETOUR_BYTES, bytes + run.bytes());
+            paid >= bytes
+        };
+        let last = open.map(is_paid).enumerate().filter(|it| it.1).last()?.0;
+        (last > 0).then_some(0..last + 1)
     }
 
     /// The neighbours to merge next, out of runs with these sizes from newest to oldest.
@@ -147,6 +164,30 @@ pub(super) mod tests {
             merges.set_tables(0, TableSet { runs, ..TableSet::default() }, 45, Duration::ZERO);
             assert_eq!(merges.debt == 0, is_legacy);
         }
+    }
+
+    #[test]
+    fn the_newest_runs_merge_once_scans_have_paid_for_that() {
+        let size = 1 << 20;
+        let debt = |detours: [u64; 3], has_flushed: bool| {
+            let open = [103, 102, 101].map(|seq| run(seq, size, false));
+            open.iter().zip(detours).for_each(|(run, count)| run.note_detours(count));
+            let window = run(100, 1 << 30, false);
+            window.note_detours(u32::MAX.into());
+            let runs = open.into_iter().chain([window]).collect();
+            let (tables, mut merges) =
+                (TableSet { runs, ..TableSet::default() }, Merges::new(Budget(1 << 30)));
+            if has_flushed {
+                merges.set_tables(0, TableSet::default(), 102, Duration::ZERO);
+            }
+            merges.set_tables(0, tables, 103, Duration::ZERO);
+            merges.debt / size
+        };
+        let one = size / DETOUR_BYTES;
+        assert_eq!(debt([0, 2 * one - 1, one], true), 0);
+        assert_eq!(debt([0, 2 * one, one - 1], true), 2);
+        assert_eq!(debt([0, one, 2 * one], true), 3);
+        assert_eq!(debt([0, one, 2 * one], false), 0);
     }
 
     #[test]

@@ -31,6 +31,8 @@ struct Slots {
     table: OnceLock<Pinned<Table>>,
     directory: OnceLock<Pinned<Directory>>,
     sieve: OnceLock<Pinned<Box<Sieve>>>,
+    /// See [`Run::detours`](crate::tree::Run::detours).
+    detours: AtomicU64,
 }
 
 struct Table {
@@ -112,6 +114,10 @@ impl Pins {
 
     pub(super) fn filter(&self, partition: usize) -> Option<&Arc<Xor8>> {
         Some(&self.0.table.get()?.value.filters.get(partition)?.get()?.value)
+    }
+
+    pub(crate) fn detours(&self) -> &AtomicU64 {
+        &self.0.detours
     }
 
     /// What its writer left, if anything.

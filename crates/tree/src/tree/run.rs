@@ -1,6 +1,7 @@
 //! One run of tables, with its sums at hand, so that nothing on a commit's path visits every table.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +99,17 @@ impl PartialEq for Run {
 }
 
 impl Run {
+    /// How many scans have gone to the disk for it besides a newer run. Each would have made one
+    /// request fewer, had it been merged with those. Only an outgrown store counts them.
+    pub fn detours(&self) -> u64 {
+        self.tables.first().map_or(0, |table| table.pins.detours().load(Relaxed))
+    }
+
+    /// Adds to its [`detours`](Self::detours).
+    pub fn note_detours(&self, count: u64) {
+        self.tables.first().map(|table| table.pins.detours().fetch_add(count, Relaxed));
+    }
+
     /// The run of `tables` that is named `seq`.
     pub fn new(seq: Seq, tables: Arc<[TableMeta]>) -> Self {
         let totals = tables.iter().map(Totals::of_table).fold(Totals::default(), Totals::and);

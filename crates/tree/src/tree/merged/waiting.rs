@@ -28,6 +28,7 @@ pub(in crate::tree) struct Waiting<'a> {
     pub above: Option<(Bytes, Seq)>,
     /// The runs from this one on have had their directories prefetched.
     prefetched: usize,
+    has_opened: bool,
 }
 
 impl<'a> Waiting<'a> {
@@ -58,6 +59,7 @@ impl<'a> Waiting<'a> {
             runs: list,
             unopened,
             above: None,
+            has_opened: false,
         })
     }
 
@@ -104,6 +106,9 @@ impl<'a> Waiting<'a> {
             let cursor =
                 Cursor::new(self.reader, &run.tables, &self.rest, self.direction, self.wanted)?;
             self.unopened -= 1;
+            if std::mem::replace(&mut self.has_opened, true) && self.reader.cache.is_outgrown() {
+                run.note_detours(1);
+            }
             return Ok(Some((cursor, is_latest)));
         }
         Ok(None)
