@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
@@ -31,6 +32,12 @@ const TIME_EVERY: usize = 8;
 const LONG: usize = 256;
 /// After a long one, quick ones go first for this many times as long.
 const QUICK_SHARE: u32 = 3;
+
+/// While commits are catching up, a thread rests this many times as long as it works:
+/// journal/bugs/1602-large-node-stays-behind-after-a-crash.md.
+const REST: u32 = 7;
+/// Work that took longer has probably waited for a core, and counts as this.
+const LONGEST_WORK: Duration = Duration::from_millis(2);
 
 pub(super) enum Job {
     Share(Box<Share>),
@@ -77,6 +84,14 @@ impl Job {
         if let Job::Share(share) = self { share.queries.cleared.outlet.origin } else { 0 }
     }
 
+    fn store(&self) -> Option<&Store> {
+        match self {
+            Job::Share(share) => Some(&share.queries.cleared.store),
+            Job::Lone(lone) => Some(&lone.store),
+            Job::Slow(_) => None,
+        }
+    }
+
     pub fn quick_queries(&self) -> usize {
         match self {
             Job::Share(share) => share.queries.left(),
@@ -101,7 +116,13 @@ impl Answerer {
                 if is_slow {
                     self.outgoing.send_all();
                 }
+                let gives_way = job.store().is_some_and(Store::is_catching_up);
                 self.work(job);
+                if gives_way {
+                    self.turn(Duration::ZERO);
+                    self.outgoing.send_all();
+                    thread::sleep(began.elapsed().min(LONGEST_WORK) * REST);
+                }
                 now = Instant::now();
                 if is_slow {
                     slow_from = now + (now - began) * QUICK_SHARE;

@@ -33,9 +33,12 @@ const FAILURE_LASTS: Duration = Duration::from_secs(10);
 /// With no commit for this long, the store is idle, and background work need not hold back.
 const IDLE: Duration = Duration::from_secs(1);
 
-/// Work gives way to a congested disk less as it lags, and from this lag on not at all. It then
+/// Work gives way to commits less as it lags, and from this lag on not at all. It then
 /// catches up at twice its usual pace. Giving way for longer only ends in a burst.
 const LAG_GIVING_WAY: f64 = 0.5;
+
+/// Commits count as catching up for this long after the last sign of it.
+const CATCHING_UP: Duration = Duration::from_millis(100);
 
 /// From this lag on, work competes with commits for the cores as an equal.
 const LAG_OF_HASTE: f64 = 0.75;
@@ -68,6 +71,11 @@ pub(crate) fn ramp(level: u64, range: Range<u64>) -> f64 {
     (level.saturating_sub(range.start) as f64 / length as f64).min(1.0)
 }
 
+/// How much of such a `time` work at this `lag` leaves to commits.
+fn giving_way(time: Duration, lag: f64) -> Duration {
+    time.mul_f64((1.0 - lag / LAG_GIVING_WAY).max(0.0))
+}
+
 pub(crate) struct Governor {
     pub memory: Memory,
     pub congestion: Congestion,
@@ -87,6 +95,8 @@ pub(crate) struct Governor {
     failed_batch: AtomicU64,
     /// When the last trial began that passed for all that a batch writes.
     passed_trial: AtomicU64,
+    /// Until when commits count as catching up.
+    caught_up: AtomicU64,
 }
 
 impl Governor {
@@ -105,11 +115,22 @@ impl Governor {
             last_batch: AtomicU64::new(0),
             failed_batch: AtomicU64::new(0),
             passed_trial: AtomicU64::new(0),
+            caught_up: AtomicU64::new(0),
         }
     }
 
     pub fn note_batch(&self, now: Duration) {
         self.last_batch.store((now.as_micros() as u64).max(1), Ordering::Relaxed);
+    }
+
+    /// Notes that commits are getting through a backlog of their own reads.
+    pub fn note_catching_up(&self, now: Duration) {
+        self.caught_up.store((now + CATCHING_UP).as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// How much longer that is known to last.
+    pub fn catching_up(&self, now: Duration) -> Duration {
+        Duration::from_micros(self.caught_up.load(Ordering::Relaxed)).saturating_sub(now)
     }
 
     /// Whether no batch has been saved since the store was opened.
@@ -246,9 +267,12 @@ impl Governor {
 
     /// The lag that work on `backlog` runs at, if it has `own` lag apart from the backlog's.
     pub fn lag(&self, backlog: Backlog, own: f64, now: Duration) -> f64 {
+        if self.is_idle(now) { 1.0 } else { self.backlog_lag(backlog).max(own) }
+    }
+
+    fn backlog_lag(&self, backlog: Backlog) -> f64 {
         let behind = *self.behind.lock();
-        let lag = behind[backlog as usize].lag.max(behind[Backlog::Space as usize].lag);
-        if self.is_idle(now) { 1.0 } else { lag.max(own) }
+        behind[backlog as usize].lag.max(behind[Backlog::Space as usize].lag)
     }
 
     /// Charges for a slice of work on `backlog`, and gives how long to rest before the next.
@@ -257,7 +281,9 @@ impl Governor {
         // Flushes do not give way to a congested disk, since commits would soon wait for them.
         let given =
             if backlog == Backlog::Logs { Duration::ZERO } else { self.congestion.left(now) };
-        let given = given.mul_f64((1.0 - lag / LAG_GIVING_WAY).max(0.0));
+        // A deadline alone is no reason to compete with commits that are catching up.
+        let need = if own_lag < 1.0 { self.backlog_lag(backlog) } else { own_lag };
+        let given = giving_way(given, lag).max(giving_way(self.catching_up(now), need));
         self.background.lock().spend(slice, lag, now).max(given)
     }
 }
@@ -295,6 +321,17 @@ mod tests {
             (left, most) = (left - requests, most.max(requests));
         }
         assert!(now < deadline + SECOND / 10 && most <= 4, "{now:?}, {most} at once");
+    }
+
+    #[test]
+    fn work_leaves_the_machine_to_commits_that_catch_up_unless_it_is_behind_or_awaited() {
+        let governor = Governor::new(1 << 30, 4, Duration::ZERO);
+        let rest = |own_lag, now| governor.rest(Backlog::Replay, own_lag, Slice::default(), now);
+        governor.note_catching_up(SECOND);
+        assert_eq!([0.0, 0.75].map(|lag| rest(lag, SECOND)), [CATCHING_UP; 2]);
+        assert!(rest(1.0, SECOND).is_zero() && rest(0.0, SECOND + CATCHING_UP).is_zero());
+        governor.report(Backlog::Replay, Behind { lag: LAG_GIVING_WAY, pressure: 0.0 });
+        assert!(rest(0.0, SECOND).is_zero());
     }
 
     #[test]

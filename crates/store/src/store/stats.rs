@@ -32,6 +32,12 @@ impl Store {
         self.core.forest.is_outgrown()
     }
 
+    /// Whether commits are getting through a backlog of their own reads, as after a restart. They
+    /// then need the cores and the disk more than other reads do.
+    pub fn is_catching_up(&self) -> bool {
+        !self.core.governor.catching_up(self.core.now()).is_zero()
+    }
+
     /// The state of its tables and background work. Unlike [`stats`](Self::stats), this looks at
     /// every written shard.
     pub fn storage_stats(&self) -> StorageStats {

@@ -131,7 +131,7 @@ impl Pipeline {
         let mut rest = errands.into_iter().peekable();
         while rest.peek().is_some() {
             let share = rest.by_ref().take(TOGETHER).collect();
-            self.errands.lock().push(share);
+            self.errands.lock().push(share, self.shared.now());
             self.deal_errands();
         }
     }
@@ -145,7 +145,10 @@ impl Pipeline {
             let pipeline = self.clone();
             self.shared.env.spawn(Pool::Wait, move || {
                 pipeline.run_together(share);
-                pipeline.errands.lock().end(turn);
+                let now = pipeline.shared.now();
+                if pipeline.errands.lock().end(turn, now) {
+                    pipeline.shared.governor.note_catching_up(now);
+                }
                 pipeline.deal_errands();
             });
         }
