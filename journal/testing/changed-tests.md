@@ -306,3 +306,10 @@ Barriers are now asked for by a thread's rounds, so a test can no longer tell st
 | The script of 1777 | Saves one commit before it asks (bug 1941) | Stricter: it showed its fault in 70 runs of 70 |
 | The script of 1778 | Has 300,000 senders. With half as many its wait came down to 6.4 s, against a limit of 5 | Stricter |
 | The script of 1188 | Dumps again for up to 15 s after the error of bug 1929, and after no other | Yet to be read |
+
+## With direct calls
+
+| Test | Change | Verdict |
+|---|---|---|
+| `wrong/a-proxys-denial-calls-a-saved-commit-invalid` | Its proxy takes the entry for direct calls out of the client's settings, as any proxy that speaks HTTP/2 does | As strict. Nobody else has read it |
+| Nine tests of the node, marked `both_ways!` | Each runs with direct calls and with gRPC, on two threads | Stricter |

@@ -15,7 +15,7 @@ use tonic::metadata::MetadataMap;
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Result, Status};
 
-use crate::direct::{Incoming, Outgoing, Received, encode_head, parse_headers};
+use crate::direct::{Connection, Incoming, Outgoing, Received, Rest, encode_head, parse_headers};
 use crate::encoded::{self, Batch};
 use crate::target::user_agent;
 use crate::{Line, MAX_MESSAGE_BYTES, PREFIX, Task, decode, pb};
@@ -57,6 +57,10 @@ struct Grpc<B: Batch> {
     batches: PollSender<B>,
     answers: BoxStream<'static, Result<B::Answers>>,
     runtime: Handle,
+    /// The connection that it began on, how many answers it waits for, and its rest if that is none.
+    connection: Option<Connection>,
+    due: usize,
+    rest: Option<Rest>,
 }
 
 impl<B: Batch> Call<B> {
@@ -67,7 +71,7 @@ impl<B: Batch> Call<B> {
             Way::Connecting(Box::pin(async move {
                 let mut rpc = pb::store_client::StoreClient::new(line.channel.clone());
                 let located = rpc.locate(pb::LocateRequest::default()).await;
-                let grpc = |_| Way::Grpc(Grpc::open(line.channel.clone(), task));
+                let grpc = |_| Way::Grpc(Grpc::open(&line, task));
                 Way::on(&line, task).map_or_else(|| located.map(grpc), Ok)
             }))
         });
@@ -97,7 +101,10 @@ impl<B: Batch> Call<B> {
                 assert_eq!(message.len(), PREFIX + length);
                 direct.outgoing.ask(message.into(), batch.requests());
             }
-            Way::Grpc(grpc) => _ = grpc.batches.send_item(batch),
+            Way::Grpc(grpc) => {
+                (grpc.due, grpc.rest) = (grpc.due + batch.requests(), None);
+                grpc.batches.send_item(batch).ok();
+            }
             Way::Connecting(_) | Way::Ended => {}
         }
     }
@@ -137,7 +144,13 @@ impl<B: Batch> Call<B> {
                 if self.is_closed {
                     grpc.close();
                 }
-                grpc.answers.poll_next_unpin(context).map(Option::transpose)
+                let answers = ready!(grpc.answers.poll_next_unpin(context)).transpose()?;
+                grpc.due = grpc.due.saturating_sub(answers.as_ref().map_or(0, B::answered));
+                if grpc.due == 0 && !self.is_closed {
+                    grpc.rest =
+                        grpc.rest.take().or_else(|| grpc.connection.as_ref().map(Connection::rest));
+                }
+                Poll::Ready(Ok(answers))
             }
             Way::Ended => Poll::Ready(Ok(None)),
         }
@@ -150,10 +163,9 @@ impl<B: Batch> Way<B> {
         let connection = line.connection().filter(|it| it.is_settled())?;
         let mut headers = metadata(task).into_headers();
         headers.insert(USER_AGENT, user_agent());
-        let channel = line.channel.clone();
         let Some((incoming, mut outgoing)) = connection.open(&encode_head(B::PATH, &headers))
         else {
-            return Some(Self::Grpc(Grpc::open(channel, task)));
+            return Some(Self::Grpc(Grpc::open(line, task)));
         };
         if task.is_some() {
             outgoing.announce();
@@ -165,7 +177,7 @@ impl<B: Batch> Way<B> {
             has_ended: false,
             unread: Bytes::new(),
             gathered: Vec::new(),
-            _channel: channel,
+            _channel: line.channel.clone(),
         }))
     }
 }
@@ -233,7 +245,8 @@ fn outcome(trailers: &[u8]) -> Result<()> {
 }
 
 impl<B: Batch> Grpc<B> {
-    fn open(channel: Channel, task: Option<Task>) -> Self {
+    fn open(line: &Line, task: Option<Task>) -> Self {
+        let (channel, connection) = (line.channel.clone(), line.connection());
         let (sender, mut receiver) = mpsc::channel(2);
         let mut batches = Some(stream::poll_fn(move |context| receiver.poll_recv(context)));
         let opening = async move {
@@ -248,12 +261,14 @@ impl<B: Batch> Grpc<B> {
             encoded::open(channel, request).await.inspect(|_| _ = let_go())
         };
         let answers = opening.map_ok(Response::into_inner).try_flatten_stream().fuse().boxed();
-        Self { batches: PollSender::new(sender), answers, runtime: Handle::current() }
+        let (batches, runtime) = (PollSender::new(sender), Handle::current());
+        Self { batches, answers, runtime, connection, due: 0, rest: None }
     }
 
     fn close(&mut self) {
         self.batches.abort_send();
         self.batches.close();
+        self.rest = None;
     }
 }
 

@@ -11,7 +11,8 @@ from rig import TMP, call, lines, need, parse, run, serve, verdict
 
 from harness.proxy import Proxy, tell_nobody
 
-DATA, HEADERS, END_STREAM_AND_HEADERS = 0, 1, 5
+DATA, HEADERS, SETTINGS, END_STREAM_AND_HEADERS = 0, 1, 4, 5
+DIRECT = b"\xf5\x52\0\0\0\1"
 status = b"16" if "control" in sys.argv else b"7"
 _, addr = serve(TMP / "s", "--shards", 4)
 marked, ended = set(), threading.Event()
@@ -26,6 +27,10 @@ def upward(link, chunks):
     source = chain.from_iterable(chunks)
     yield bytes(islice(source, 24))
     for head, body in frames(source):
+        # A proxy has settings of its own, so it asks for no direct calls.
+        if head[3] == SETTINGS and body.endswith(DIRECT):
+            body = body.removesuffix(DIRECT)
+            head = len(body).to_bytes(3) + head[3:]
         if head[3] == DATA and b"counter" in body and not ended.is_set():
             marked.add((link, head[5:]))
         yield head + body

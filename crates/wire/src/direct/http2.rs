@@ -28,6 +28,9 @@ pub struct Http2 {
     greeting: Option<Vec<u8>>,
 }
 
+/// While this lasts, one of a client's gRPC calls waits for no answer, and so needs no pings.
+pub(crate) struct Rest(Connection);
+
 #[derive(Default)]
 pub struct Shared {
     unread: Vec<u8>,
@@ -42,12 +45,15 @@ pub struct Shared {
     /// The gRPC calls that the node has not ended, and the last to begin.
     calls: BTreeSet<u32>,
     last_call: u32,
+    /// How many of them have a [`Rest`].
+    resting: usize,
     pub is_gone: bool,
 }
 
 impl Shared {
+    /// Whether any is open, but for those that rest.
     pub fn has_calls(&self) -> bool {
-        !self.calls.is_empty()
+        self.calls.len() > self.resting
     }
 
     /// Whether the driver must wait for HTTP/2 to read. It is woken when that has.
@@ -101,6 +107,21 @@ impl State {
             DATA | HEADERS | RESET => _ = self.http2.calls.remove(&call),
             _ => {}
         }
+    }
+}
+
+impl Connection {
+    pub(crate) fn rest(&self) -> Rest {
+        self.0.lock().http2.resting += 1;
+        Rest(self.clone())
+    }
+}
+
+impl Drop for Rest {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        state.note_request();
+        state.http2.resting -= 1;
     }
 }
 
@@ -243,7 +264,7 @@ impl Drop for Http2 {
         if !state.http2.written.is_between_frames() {
             state.fail(&io::Error::other("HTTP/2 has ended within a frame"));
         }
-        state.http2 = Shared { is_gone: true, ..Shared::default() };
+        state.http2 = Shared { is_gone: true, resting: state.http2.resting, ..Shared::default() };
         state.driver.wake_by_ref();
     }
 }

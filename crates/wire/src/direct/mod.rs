@@ -35,6 +35,7 @@ pub use self::calls::{Incoming, Opened, Outgoing, Received};
 pub use self::frames::SETTING;
 pub(crate) use self::frames::{encode_head, parse_headers};
 pub use self::http2::Http2;
+pub(crate) use self::http2::Rest;
 pub use self::pieces::{Pieces, SMALL_FRAME};
 use self::pulse::Pulse;
 use self::window::Window;

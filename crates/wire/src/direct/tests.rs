@@ -228,6 +228,23 @@ async fn a_node_that_has_not_agreed_gets_only_http2_and_is_pinged_in_that() {
     assert_eq!(sent, [call, frame(http2::PING, 0, &[0; 8])].concat());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_grpc_call_is_not_pinged_while_it_rests() {
+    let (client, mut http2, mut node) = greeted(1000).await;
+    let call = frame(1, 1, b"head");
+    http2.write_all(&call).await.unwrap();
+    http2.flush().await.unwrap();
+    node.write_all(&frame(0, 1, b"answer")).await.unwrap();
+    let rest = client.rest();
+    sleep(LONG).await;
+    let asked = Instant::now();
+    drop(rest);
+    let mut sent = Vec::new();
+    node.read_to_end(&mut sent).await.unwrap();
+    assert_eq!(sent, [call, frame(http2::PING, 0, &[0; 8])].concat());
+    assert_eq!(asked.elapsed(), PING_AFTER + PING_TIMEOUT);
+}
+
 struct Seen(Arc<AtomicBool>);
 
 impl Witness for Seen {
