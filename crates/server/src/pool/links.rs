@@ -6,9 +6,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, select_ok};
-use futures_util::{FutureExt, TryFutureExt};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use shardroot_groups::fleet::{Call, MANY_OPS, Reply};
+use shardroot_groups::fleet::{Ask, Call, MANY_OPS, Reply};
 use shardroot_groups::notes::may_pass_a_full_disk;
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
@@ -17,7 +18,7 @@ use shardroot_store::observer::Origin;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
 use shardroot_wire::trailers;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::bytes::Bytes;
 use tonic::Status;
 
@@ -26,6 +27,8 @@ use crate::service::Service;
 
 /// After this long a node counts as hung, and the next is asked.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this long a read goes to the next node too.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// A longer reply is decoded on another thread than replication's.
 const LONG_REPLY: usize = 1 << 20;
 
@@ -167,24 +170,42 @@ impl Fleet for Links {
         let mut likeliest = last.filter(|addr| far.iter().all(|host| host.addr != *addr));
         // A follower of the catalogue that has named its leader, and may reach that if this node cannot.
         let (mut why, mut guide) = (String::new(), None);
-        while !rest.is_empty() {
-            let addr = rest
-                .remove(rest.iter().position(|it| Some(*it) == likeliest.as_deref()).unwrap_or(0));
-            let direct = self.ask(addr, request.clone()).map_ok(|it| (addr, it)).boxed();
-            let detour = guide.map(|guide| {
-                self.ask_through(guide, request.clone()).map_ok(move |it| (guide, it)).boxed()
-            });
-            match select_ok(detour.into_iter().chain([direct])).await.map(|it| it.0) {
-                Ok((addr, answer)) => {
+        // A follower only refuses such a call, and its caller may not wait for a silent node's timeout.
+        let is_hedged = matches!(call.ask, Ask::Read(_) | Ask::Listings(_));
+        let (mut asking, mut unheard, mut is_led) = (FuturesUnordered::new(), Vec::new(), false);
+        loop {
+            if !(rest.is_empty() || is_led) {
+                let place = rest.iter().position(|it| Some(*it) == likeliest.as_deref());
+                let addr = rest.remove(place.unwrap_or(0));
+                let direct = self.ask(addr, request.clone()).map_ok(move |it| (addr, it)).boxed();
+                let detour = guide.take().map(|guide| {
+                    self.ask_through(guide, request.clone()).map_ok(move |it| (guide, it)).boxed()
+                });
+                let either = select_ok(detour.into_iter().chain([direct]));
+                asking.push(either.map(move |it| (addr, it.map(|it| it.0))));
+                unheard.push(addr);
+            }
+            let may_widen = is_hedged && !(rest.is_empty() || is_led);
+            let heard = tokio::select! {
+                biased;
+                heard = asking.next() => heard,
+                () = sleep(HEDGE_AFTER), if may_widen => continue,
+            };
+            match heard {
+                Some((_, Ok((addr, answer)))) => {
                     leaders.lock().insert(partition, addr.into());
                     return answer;
                 }
-                Err(status) => {
+                Some((addr, Err(status))) => {
                     let leader = status.metadata().get(trailers::LEADER);
                     likeliest = leader.and_then(|it| it.to_str().ok()).map(Into::into);
                     guide = Some(addr).filter(|_| partition == CATALOGUE && likeliest.is_some());
+                    unheard.retain(|it| *it != addr);
+                    is_led = guide.is_none()
+                        && likeliest.as_deref().is_some_and(|it| unheard.contains(&it));
                     why = format!("{addr}: {}", status.message());
                 }
+                None => break,
             }
         }
         Err(Fault::Unavailable(format!("{name} has no leader that answers ({why})")))
@@ -219,7 +240,7 @@ impl Fleet for Links {
 
     async fn sleep(&self, span: Duration) {
         if !span.is_zero() {
-            tokio::time::sleep(span).await;
+            sleep(span).await;
         }
     }
 
