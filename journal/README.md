@@ -199,6 +199,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [bare-identities](clients/bare-identities.md) | What an answer may say of an identity that was first sent with no `born` |
 | [proof-of-no-effect](clients/proof-of-no-effect.md) | When a commit that applied nothing may be called refused |
 | [large-pools](clients/large-pools.md) | What idle and waiting clients cost, and the first limit at 3,000 partitions |
+| [crowds](clients/crowds.md) | One budget for searches, waits that follow round trips, and streams that stay |
 | [conveniences](clients/conveniences.md) | Transactions, conflicts' fields, listings and a feed that keeps a copy |
 | [gateway](clients/gateway.md) | HTTP for any language, within a bound on memory |
 | [one-request-fails-alone](clients/one-request-fails-alone.md) | Keeping a request that no node would take out of a shared stream |

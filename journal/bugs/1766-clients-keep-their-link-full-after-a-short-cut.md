@@ -1,6 +1,6 @@
 # 1766. After a short cut, clients keep their own link full
 
-Status: open
+Status: fixed
 Found by: the tester of crowds
 
 **Trigger.** Twelve clients send one commit a second each to twelve sound partitions. They use a third of a shared link. It is cut once, for 4 s.
@@ -9,8 +9,8 @@ Found by: the tester of crowds
 
 **Cause.** Fairly sure. A commit that waits 100 ms starts `keep_vigil` in `crates/client/src/succession.rs`. It goes on for 10 s after the leader has answered. Its `Search` can accept no node, so it dials and polls all members, all seeds and another partition. That adds about 350 packets to a commit's 30. They delay the next commits, which renew it.
 
-**Fix** (not tried). End a vigil when its leader answers. Ask only the members while one answers. Give each client one budget for all searches, and scale the waits by its round trip.
+**Fix.** The search for a successor ends with the silence that began it. It asks one follower, the others 100 ms later, and no seed while a member names a leader. Guesses come from one budget for the whole client, and its waits follow its own round trips and false alarms. [The design](../clients/crowds.md) has the figures.
 
-**Elsewhere.** Perhaps K1 and K17.
+**Test.** `a_slow_commit_asks_one_follower_and_only_until_it_is_answered`, `a_client_that_stood_still_suspects_nobody` and `a_silent_leaders_successor_is_heard_of_with_no_seed_asked` in the client count its calls. The script holds.
 
-**Test.** `stuck/clients-keep-their-link-full-after-a-short-cut`, which is expected to fail.
+**Cost.** For 10 s after a partition has taken 270 ms or more to answer, the client waits 400 ms before it looks for that leader's successor.

@@ -1,6 +1,6 @@
 # 1768. While a zone is silent, new clients of a large pool find no groups
 
-Status: open
+Status: fixed
 Found by: the tester of the limits
 
 **Trigger.** A pool has over eight partitions. Its first zone loses power, so its packets vanish. A new client's address is a live node that has not served routes before.
@@ -9,8 +9,8 @@ Found by: the tester of the limits
 
 **Cause.** `Links::call` in `crates/server/src/pool/links.rs` tries a partition's nodes in order, for seconds each. `hints` and `survey_all` in `queries.rs` cancel it after 500 ms, so it remembers no leader. Every round begins at the silent node again. The client then asks one partition a second.
 
-**Fix** (not tried). Ask the next node after 50 ms, and let a survey go on past its answer.
+**Fix.** A read that a node sends to another partition goes to the next member too after 100 ms. If that names the first as leader, no third is asked. So a survey ends within its 500 ms, and the leader is remembered. `lacking_in` and the controller's reads use the same call.
 
-**Elsewhere.** `lacking_in` in `drain.rs`. K1 has the same fallback.
+**Test.** `stuck/survey-waits-for-a-silent-first-node`. The first script holds too, and its slowest client takes 0.1 s.
 
-**Test.** `stuck/new-clients-find-no-groups-while-a-zone-is-silent`, which is expected to fail.
+**Cost.** A read that its leader takes over 100 ms to answer costs one follower a refusal.

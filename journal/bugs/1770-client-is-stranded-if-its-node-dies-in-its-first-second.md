@@ -1,6 +1,6 @@
 # 1770. A client is stranded if its one node dies in its first second
 
-Status: open
+Status: fixed
 Found by: the tester of the stated limits
 
 **Trigger.** A pool has two lone nodes. A client gets one address, and saves a commit there. That node is killed at once.
@@ -9,8 +9,8 @@ Found by: the tester of the stated limits
 
 **Cause.** `follow` in `crates/client/src/members.rs` sleeps for `POLL` before `keep_map` first fetches the map.
 
-**Fix** (not tried). One exists. Fetch the map with the first answer, before the first request returns. That costs one call for each new client. Only the map's addresses are needed.
+**Fix.** A search that is answered by a member fetches the map first, if the client has none.
 
-**Elsewhere.** `python/tests/test_large_pool.py` hides this with `client.partitions()`.
+**Test.** `a_client_outlives_its_one_node_from_its_first_answer` in the client. `test_large_pool.py` no longer fetches the map itself.
 
-**Test.** `stuck/client-is-stranded-if-its-node-dies-in-its-first-second`, which is expected to fail.
+**Cost.** One more call before a new client's first request, if its first address is of that request's partition. Other clients made it already.

@@ -20,9 +20,6 @@ def test_a_group_is_found_though_the_partition_that_it_left_is_dead(
         target, seed = (source + 3) % 10, addrs[(source + seed_beyond) % 10]
         with Client(seed, timeout=120) as client:
             client.group("g").commit(Commit().add("lane", "n", 1))
-            if seed == addrs[source]:
-                # Its one address is about to die, and it would fetch the map only after a second.
-                assert len(client.partitions()) == 10
             run(SHARDROOT, "cluster", "move", "--group=g", "--to", str(target), "--addr", seed)
             pool.kill(addrs[source])
             assert client.group("g").get("lane", "n").value == b"1"

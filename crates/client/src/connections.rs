@@ -1,17 +1,31 @@
-//! The connections that a client's short calls share. Each is made on use, and let go when idle.
+//! The connections that a client's short calls and its lanes' streams share. Each is made on use.
+//!
+//! A client of a large pool comes back to each partition seldom, and a dial costs many times the
+//! request that it is for. So a client in use keeps its idle connections, as far as the process can
+//! spare their descriptors. One that is idle as a whole lets them go.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use shardroot_wire::Line;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::Result;
 
-/// Longer than the pause between two questions about the members, so that those need no handshake.
-const IDLE_FOR: Duration = Duration::from_secs(25);
+const SWEEP: Duration = Duration::from_secs(5);
+/// A connection or a client is idle after so many sweeps. That is longer than the pause between two
+/// questions about the members, so that those need no handshake.
+const IDLE_AFTER: u32 = 5;
+/// Idle ones are closed while the process's clients have more than this share of its descriptors.
+const SHARE: u64 = 3;
+
+/// How many they have.
+static OPEN: AtomicUsize = AtomicUsize::new(0);
 
 /// Every address that was ever dialled.
 #[derive(Default)]
@@ -19,9 +33,45 @@ pub(crate) struct Connections(Mutex<HashMap<String, Connection>>);
 
 #[derive(Default)]
 struct Connection {
-    /// With when it was last used.
-    line: Option<(Line, Instant)>,
+    line: Option<Counted>,
+    usage: Arc<Usage>,
     map_turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct Counted(Line);
+
+impl Counted {
+    fn new(line: Line) -> Self {
+        OPEN.fetch_add(1, Relaxed);
+        Self(line)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        OPEN.fetch_sub(1, Relaxed);
+    }
+}
+
+/// How many sweeps ago an address was last used.
+pub(crate) struct Usage {
+    by_any_call: AtomicU32,
+    by_request: AtomicU32,
+    /// Cancelled once it has been let go. Its streams are then to end, when they have nothing to do.
+    pub over: CancellationToken,
+}
+
+impl Default for Usage {
+    fn default() -> Self {
+        Self { by_any_call: 0.into(), by_request: u32::MAX.into(), over: CancellationToken::new() }
+    }
+}
+
+impl Usage {
+    pub fn note_request(&self) {
+        self.by_any_call.store(0, Relaxed);
+        self.by_request.store(0, Relaxed);
+    }
 }
 
 impl Connections {
@@ -33,14 +83,20 @@ impl Connections {
     /// Calls end on the one that they began on.
     pub fn line(&self, addr: &str, dial: impl FnOnce() -> Result<Line>) -> Result<Line> {
         let mut all = self.0.lock();
-        let held = all.get_mut(addr).and_then(|it| it.line.as_mut());
-        if let Some((line, used)) = held.filter(|it| !it.0.is_outdated()) {
-            *used = Instant::now();
+        if let Some(Connection { line: Some(Counted(line)), usage, .. }) = all.get(addr)
+            && !line.is_outdated()
+        {
+            usage.by_any_call.store(0, Relaxed);
             return Ok(line.clone());
         }
-        let line = dial()?;
-        all.entry(addr.into()).or_default().line = Some((line.clone(), Instant::now()));
+        let (line, connection) = (dial()?, all.entry(addr.into()).or_default());
+        connection.usage.by_any_call.store(0, Relaxed);
+        connection.line = Some(Counted::new(line.clone()));
         Ok(line)
+    }
+
+    pub fn usage(&self, addr: &str) -> Arc<Usage> {
+        self.0.lock().entry(addr.into()).or_default().usage.clone()
     }
 
     /// Gives later calls to `addr` a new connection.
@@ -56,33 +112,64 @@ impl Connections {
     /// Lets idle lines go, for as long as `all` live.
     pub async fn sweep(all: Weak<Self>) {
         loop {
-            sleep(IDLE_FOR / 5).await;
+            sleep(SWEEP).await;
             let Some(all) = all.upgrade() else { return };
-            for Connection { line, .. } in all.0.lock().values_mut() {
-                line.take_if(|(line, used)| !line.is_shared() && used.elapsed() > IDLE_FOR);
+            let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARE;
+            all.sweep_once((OPEN.load(Relaxed) as u64).saturating_sub(most) as usize);
+        }
+    }
+
+    /// Closes up to `excess` idle lines, or all if the client is idle. Those with no stream go first,
+    /// and then the longest unused.
+    fn sweep_once(&self, excess: usize) {
+        let age = |since: &AtomicU32| {
+            since.fetch_update(Relaxed, Relaxed, |it| it.checked_add(1)).unwrap_or(u32::MAX)
+        };
+        let (mut all, mut idle, mut is_used) = (self.0.lock(), Vec::new(), false);
+        for connection in all.values_mut() {
+            let Connection { line, usage, .. } = &*connection;
+            is_used |= age(&usage.by_request) < IDLE_AFTER;
+            let (unused, has_stream) = (age(&usage.by_any_call), Arc::strong_count(usage) > 1);
+            if unused >= IDLE_AFTER && (line.is_some() || has_stream) {
+                idle.push(((has_stream, u32::MAX - unused), connection));
             }
+        }
+        idle.sort_by_key(|it| it.0);
+        for (_, connection) in idle.into_iter().take(if is_used { excess } else { usize::MAX }) {
+            connection.line = None;
+            std::mem::take(&mut connection.usage).over.cancel();
         }
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn only_a_line_that_is_neither_held_nor_used_is_let_go() {
-    let (all, dialled) = (Arc::<Connections>::default(), Mutex::new(Vec::new()));
-    tokio::spawn(Connections::sweep(Arc::downgrade(&all)));
-    let line = |addr| {
-        let dial = || {
-            dialled.lock().push(addr);
-            Ok(Line::dial(addr, None, &<_>::default()).unwrap())
-        };
-        all.line(addr, dial).unwrap()
+#[tokio::test]
+async fn idle_lines_are_kept_while_there_is_room_and_the_client_is_used() {
+    let all = Connections::default();
+    let line = |addr| all.line(addr, || Ok(Line::dial(addr, None, &<_>::default()).unwrap()));
+    let open = || {
+        let all = all.0.lock();
+        let mut open = Vec::from_iter(all.iter().filter(|it| it.1.line.is_some()).map(|it| it.0));
+        open.sort();
+        open.iter().map(|addr| &addr[..1]).collect::<String>()
     };
-    let _held = line("held:1");
-    line("idle:1");
-    for _ in 0..4 {
-        line("used:1");
-        sleep(IDLE_FOR / 2).await;
-    }
-    assert_eq!(all.addrs().len(), 3, "a search that is lost tries them all");
-    _ = ["held:1", "used:1", "idle:1"].map(line);
-    assert_eq!(*dialled.lock(), ["held:1", "idle:1", "used:1", "idle:1"]);
+    _ = ["busy:1", "followed:1", "idle:1", "stream:1"].map(line);
+    let (busy, stream) = (all.usage("busy:1"), all.usage("stream:1"));
+    let sweep = |count, excess, is_used| {
+        for _ in 0..count {
+            line("followed:1").unwrap();
+            if is_used {
+                busy.note_request();
+            }
+            all.sweep_once(excess);
+        }
+    };
+    sweep(IDLE_AFTER, usize::MAX, true);
+    sweep(100, 0, true);
+    assert_eq!(open(), "bfis");
+    sweep(1, 1, true);
+    sweep(IDLE_AFTER - 1, 0, false);
+    assert_eq!((open(), stream.over.is_cancelled()), ("bfs".into(), false));
+    sweep(1, 0, false);
+    assert_eq!((open(), stream.over.is_cancelled()), ("f".into(), true));
+    assert_eq!(all.addrs().len(), 4, "a search that is lost tries them all");
 }

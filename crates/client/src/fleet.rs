@@ -1,20 +1,24 @@
 //! What all partitions share: the first addresses, the connections, and what is known.
 
 use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use shardroot_wire::{Line, Names};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tonic::transport::Channel;
 
+use crate::budget::{Budget, Why};
 use crate::connections::Connections;
 use crate::feed_lines::FeedLines;
 use crate::known::{Kin, Known};
 use crate::members::Followed;
+use crate::pace::{Pace, within};
 use crate::turnstile::Turnstile;
 use crate::unnamed::Unnamed;
 use crate::{Config, Error, Result};
@@ -27,6 +31,9 @@ pub(crate) fn rpc(channel: Channel) -> Rpc {
 
 /// A node that takes longer than this to say what it is counts as down.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// So many seeds are asked in the caller's order.
+const FIRST_SEEDS: usize = 3;
 
 pub(crate) struct Fleet {
     /// The caller's addresses. One whose name stands for several machines is a seed for each.
@@ -41,7 +48,11 @@ pub(crate) struct Fleet {
     /// See [`Client::take_over`](crate::Client::take_over).
     pub task: OnceLock<u64>,
     pub followed: Followed,
-    connections: Arc<Connections>,
+    pub budget: Budget,
+    pub pace: Pace,
+    pub connections: Arc<Connections>,
+    /// The seeds in the order of asking. Of a long list, neighbours often fail together.
+    shuffled: Vec<String>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
     /// The addresses whose last answer to `Locate` was a lasting error.
@@ -84,8 +95,13 @@ impl Fleet {
         let (feed_lines, task, followed, map_asked, refusing, slow) = Default::default();
         let connections = Arc::default();
         runtime.spawn(Connections::sweep(Arc::downgrade(&connections)));
+        let (mut shuffled, order) = (seeds.clone(), RandomState::new());
+        shuffled[FIRST_SEEDS.min(seeds.len())..].sort_by_cached_key(|it| order.hash_one(it));
         Arc::new(Self {
             seeds,
+            shuffled,
+            budget: Budget::new(),
+            pace: Pace::default(),
             names: Names::default(),
             config,
             runtime,
@@ -104,7 +120,12 @@ impl Fleet {
 
     /// Addresses that lead into the cluster, and so to any partition.
     pub fn entrances(&self) -> Vec<String> {
-        [self.seeds.clone(), self.seeds_aliases(), self.known.recent()].concat()
+        [self.given(), self.known.recent()].concat()
+    }
+
+    /// Those of them that the caller gave.
+    pub fn given(&self) -> Vec<String> {
+        [self.shuffled.clone(), self.seeds_aliases()].concat()
     }
 
     /// One for each machine behind a seed that has been found to stand for several.
@@ -118,7 +139,7 @@ impl Fleet {
     }
 
     /// Every address that was ever dialled, or is in the map.
-    pub fn everyone(&self) -> Vec<String> {
+    pub fn everyone(&self) -> HashSet<String> {
         let map = self.known.map();
         let mapped = map.partitions.iter().flat_map(|it| &it.members).map(|it| &it.addr);
         self.connections.addrs().into_iter().chain(mapped.cloned()).collect()
@@ -160,8 +181,19 @@ impl Fleet {
         }
     }
 
-    /// The same for a caller that has something to say of strangers, or that waits for news.
+    /// The same within the [`Budget`].
+    pub async fn locate_for(&self, why: Why, addr: &str) -> Result<pb::NodeInfo> {
+        self.budget.ask(addr, why, self.locate(addr)).await
+    }
+
+    /// Asks `addr` what it is, for a caller that has something to say of strangers, or that waits for news.
     pub async fn identify(&self, addr: &str, request: pb::LocateRequest) -> Result<Located> {
+        let answer = Box::pin(self.ask_and_vet(addr, request)).await;
+        self.budget.note(addr, answer.as_ref().err());
+        answer
+    }
+
+    async fn ask_and_vet(&self, addr: &str, request: pb::LocateRequest) -> Result<Located> {
         self.names.await_first(addr).await;
         let (hold, asked) = (Duration::from_millis(request.hold_ms.into()), Instant::now());
         let answer =
@@ -170,6 +202,9 @@ impl Fleet {
             true => self.slow.lock().insert(addr.to_owned()),
             false => self.slow.lock().remove(addr),
         };
+        if answer.is_ok() && hold.is_zero() {
+            self.pace.note_trip(addr, asked.elapsed());
+        }
         let answer = answer.and_then(|info| {
             shardroot_wire::check_version(info.version)?;
             Ok(info)
@@ -238,6 +273,16 @@ impl Fleet {
         Ok(self.known.merge(self.ask_for_map(addr).await?))
     }
 
+    /// The same if the client has no map. Its one node may die next, and leave it no other address.
+    pub async fn fetch_first_map(&self, addr: &str) {
+        if self.known.map().partitions.is_empty() {
+            let _turn = self.connections.map_turn(addr).lock_owned().await;
+            if self.known.map().partitions.is_empty() && self.map_is_older_than(ASK_TIMEOUT) {
+                self.fetch_map(addr).await.ok();
+            }
+        }
+    }
+
     /// The same for a node that has answered with `info`, unless its map has been taken in and
     /// `will_do`. Searches for all partitions may ask at once, and one answer does for them all.
     pub async fn catch_up_with(
@@ -268,14 +313,18 @@ impl Fleet {
 
     /// What each seed says that it is, as the answers come. So many are asked `at_once`.
     pub fn ask_seeds(&self, at_once: usize) -> BoxStream<'_, (String, Result<pb::NodeInfo>)> {
-        let spread =
-            move |seed: String| async move { stream::iter(self.names.spread(&seed).await) };
         let ask = move |addr: String| async move {
             let answer = self.locate(&addr).await;
             (addr, answer)
         };
-        let addrs = stream::iter(self.seeds.clone()).map(spread).buffer_unordered(at_once);
-        addrs.flatten().map(ask).buffer_unordered(at_once).boxed()
+        self.spread_seeds(at_once).map(ask).buffer_unordered(at_once).boxed()
+    }
+
+    /// An address for each machine that the seeds stand for. So many are looked up `at_once`.
+    pub fn spread_seeds(&self, at_once: usize) -> BoxStream<'_, String> {
+        let spread =
+            move |seed: String| async move { stream::iter(self.names.spread(&seed).await) };
+        stream::iter(self.shuffled.clone()).map(spread).buffer_unordered(at_once).flatten().boxed()
     }
 
     /// The first seed to answer. Each is asked once.
@@ -319,9 +368,9 @@ async fn ask_within<T>(
     addr: &str,
     call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
 ) -> Result<T> {
-    match tokio::time::timeout(limit, call).await {
-        Ok(Ok(response)) => Ok(response.into_inner()),
-        Ok(Err(status)) => Err(Error::from(status).at(addr)),
-        Err(_) => Err(Error::Unavailable(format!("no answer in {limit:?}")).at(addr)),
+    match within(limit, Box::pin(call)).await {
+        Some(Ok(response)) => Ok(response.into_inner()),
+        Some(Err(status)) => Err(Error::from(status).at(addr)),
+        None => Err(Error::Unavailable(format!("no answer in {limit:?}")).at(addr)),
     }
 }

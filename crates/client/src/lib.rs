@@ -16,9 +16,11 @@
 // The modules, from the bottom layer up. Each uses only those in the paragraphs before its own, and
 // the command's test `layers` holds them to that.
 
+mod pace;
 mod spread;
 
 // 1. Reaching one partition's nodes. These are a knot: they use one another, through `Route`.
+mod budget;
 mod connections;
 mod crowd;
 mod error;
@@ -55,6 +57,9 @@ mod inspect;
 mod transact;
 
 pub mod hosted;
+
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

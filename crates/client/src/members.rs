@@ -13,17 +13,20 @@ use parking_lot::Mutex;
 use shardroot_wire::pb;
 use tokio::time::{sleep, timeout};
 
+use crate::budget::Why;
 use crate::fleet::{self, Fleet};
 use crate::route::Route;
 use crate::search::serves;
 
 /// How often a leader is asked who the members are.
 pub(crate) const POLL: Duration = Duration::from_secs(1);
-/// A leader with a crowd of clients can stretch that to this.
+/// A leader with a crowd of clients can stretch that to this, and so can a large cluster.
 const CROWDED_POLL: Duration = Duration::from_secs(20);
 /// The least pause between two fetches of a map that has changed, and of one that may have.
 const MAP_REFRESH: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(30)];
 const PLACES: usize = 4;
+/// The pause is a [`POLL`] for each so many nodes in the map. Any one of them that is left will do.
+const NODES_FOR_POLL: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Followed(Mutex<Places>);
@@ -71,7 +74,10 @@ async fn follow(fleet: Weak<Fleet>, place: usize) {
             return;
         };
         let Some(route) = route else { continue };
-        pause = route.refresh_members().await.unwrap_or(pause).clamp(POLL, CROWDED_POLL);
+        let asked_for = route.refresh_members().await.unwrap_or(pause);
+        let nodes: usize =
+            route.fleet.known.map().partitions.iter().map(|it| it.members.len()).sum();
+        pause = asked_for.max(POLL * (nodes / NODES_FOR_POLL) as u32).clamp(POLL, CROWDED_POLL);
     }
 }
 
@@ -80,10 +86,13 @@ impl Route {
     /// asked too, since it may grow. Gives how long a node has asked to be left alone.
     async fn refresh_members(&self) -> Option<Duration> {
         let (fleet, mut asked) = (&self.fleet, HashSet::new());
-        let (mut idle, mut any_serves) = (Vec::new(), false);
+        let (mut idle, mut any_serves, mut is_led) = (Vec::new(), false, false);
         for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
+            if is_led && !self.members().contains(addr) {
+                continue;
+            }
             let seen = self.seen.seq();
-            let Ok(info) = fleet.locate(addr).await else { continue };
+            let Ok(info) = fleet.locate_for(Why::Guess, addr).await else { continue };
             if !serves(&info) {
                 idle.extend(self.includes(&info).then(|| addr.clone()));
                 continue;
@@ -100,6 +109,7 @@ impl Route {
                 return None;
             }
             self.learn_members(addr, &info);
+            is_led |= info.addr == *addr && !info.leader.is_empty();
             if self.seen.origin.get().is_some_and(|(_, epoch)| *epoch == info.epoch) {
                 // It is the `since` of new commits. The store cannot judge one that is far behind.
                 // But stale reads wait for it too, and the standbys may never get the very last.

@@ -9,17 +9,16 @@ use shardroot_wire::{Line, Malformed, PROTOCOL_VERSION, pb, trailers};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 
+use crate::budget::Why;
 use crate::crowd::Crowd;
 use crate::fleet::{self, Fleet, Rpc};
 use crate::known::Seen;
 use crate::members;
+use crate::pace::{FalseAlarms, SUSPECT_AFTER, WARIEST, attend, within};
 use crate::search::{HOLD, Search, Want};
 use crate::spread::REPLICAS;
 use crate::succession::{Vigils, successor};
 use crate::{Error, Result};
-
-/// After this long without an answer, the client looks for a node to move to.
-pub(crate) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
 
 /// A node that a search found.
 #[derive(Clone)]
@@ -48,6 +47,7 @@ pub(crate) struct Route {
     pub seen: Arc<Seen>,
     pub vigils: Vigils,
     pub crowd: Crowd,
+    false_alarms: FalseAlarms,
     /// Held by the caller that [complains](Self::complain).
     pub complaining: tokio::sync::Mutex<()>,
     /// Its caller has waited for room, so it would rather wait than be refused under overload.
@@ -59,6 +59,8 @@ pub(crate) struct Route {
     pub last_head: AtomicU64,
     /// For each turn: the last search for its replica had to settle for another.
     absent: [AtomicBool; REPLICAS],
+    /// The leader that last answered a single call, and when. Its line is left out, so that it may close.
+    lead: Mutex<Option<(String, pb::NodeInfo, Instant)>>,
     /// What last went wrong, for the message of a request that runs out of time.
     trouble: Mutex<Option<(String, Instant)>>,
 }
@@ -86,12 +88,14 @@ impl Route {
             seen,
             vigils,
             crowd,
+            false_alarms: FalseAlarms::default(),
             complaining: Default::default(),
             is_loader,
             leader,
             has_copies,
             last_head: AtomicU64::new(0),
             absent,
+            lead: Mutex::new(None),
             trouble,
         });
         route.fleet.follow(&route.itself, false);
@@ -152,10 +156,15 @@ impl Route {
             && info.generation >= self.fleet.known.generation(self.partition)
     }
 
-    /// Every address that may belong to the partition or know of it, the likeliest first.
-    pub fn candidates(&self) -> Vec<String> {
+    /// Every address that may belong to the partition, the likeliest leader first.
+    pub fn members(&self) -> Vec<String> {
         let addrs = self.seen.addrs.lock().clone();
-        [addrs, self.fleet.known.mapped(self.partition), self.fleet.entrances()].concat()
+        [addrs, self.fleet.known.mapped(self.partition)].concat()
+    }
+
+    /// Those, and then the ones that may know of it.
+    pub fn candidates(&self) -> Vec<String> {
+        [self.members(), self.fleet.entrances()].concat()
     }
 
     /// Whether the partition has more than one node, by the latest word.
@@ -190,6 +199,7 @@ impl Route {
 
     pub fn note_trouble(&self, trouble: String) {
         *self.trouble.lock() = Some((trouble, Instant::now()));
+        *self.lead.lock() = None;
     }
 
     pub fn timed_out(&self) -> Error {
@@ -210,16 +220,58 @@ impl Route {
     /// given addresses must belong to it.
     pub async fn find(&self, want: Want, is_named: bool) -> Result<Node> {
         self.seen.check()?;
+        // Boxed, since every call's future holds this one several times, and callers keep those on their stacks.
         let node = tokio::select! {
             biased;
-            found = Search::new(self, want, is_named).run() => found?,
-            // A search for a successor outlasts the requests that wanted it.
-            never = self.complain(), if want == Want::LEADER => match never {},
+            found = Box::pin(Search::new(self, want, is_named).run()) => found?,
+            never = Box::pin(self.complain()), if want == Want::LEADER => match never {},
         };
+        self.fleet.connections.usage(&node.addr).note_request();
         if let Want::Replica { turn } = want {
             self.absent[turn % REPLICAS].store(!want.prefers(&node.info), Ordering::Relaxed);
         }
         Ok(node)
+    }
+
+    /// The same for a lane. If a leader has only just [given the way](Self::note_lead) for its
+    /// requests, that is not asked again.
+    pub async fn find_for_lane(&self, want: Want, is_named: bool) -> Result<Node> {
+        let lead = self.lead.lock().take_if(|_| want == Want::LEADER && is_named);
+        match lead.filter(|it| it.2.elapsed() < SUSPECT_AFTER && self.includes(&it.1)) {
+            Some((addr, info, _)) => Ok(Node { line: self.fleet.line(&addr)?, addr, info }),
+            None => self.find(want, is_named).await,
+        }
+    }
+
+    /// Notes that `node` has answered a call which a lane's requests wait for.
+    pub fn note_lead(&self, Node { addr, info, .. }: Node) {
+        // Another address may be a balancer's, whose next connection leads elsewhere.
+        if info.role() == pb::Role::Leader && info.addr == addr {
+            *self.lead.lock() = Some((addr, info, Instant::now()));
+        }
+    }
+
+    /// Finds a node on a new connection, if the old one to `node` is dead. A firewall may drop one
+    /// that has long been idle, and tell neither side.
+    pub async fn reconnect(&self, node: &Node, want: Want) -> Result<Node> {
+        // By then a leader that is dead has a successor.
+        attend(WARIEST + self.fleet.pace.round_trip()).await;
+        if !self.is_mute(node).await {
+            return std::future::pending().await;
+        }
+        self.fleet.redial(&node.addr);
+        self.find(want, true).await
+    }
+
+    /// After so long without an answer, the client looks for a [rival](Self::rival).
+    pub fn suspect_after(&self) -> Duration {
+        self.fleet.pace.suspect_after().max(self.false_alarms.wait(WARIEST))
+    }
+
+    /// Notes that a node has answered after a `silence` of [`SUSPECT_AFTER`] or more.
+    pub fn note_false_alarm(&self, silence: Duration) {
+        self.false_alarms.note(silence);
+        self.fleet.pace.false_alarms.note(silence);
     }
 
     /// Finds the node to move to while `node` is silent. Being slow is not enough: a leader must
@@ -231,16 +283,13 @@ impl Route {
         }
         if let Want::Leader { .. } = want {
             return tokio::select! {
-                found = successor(self, node.info.term) => found,
-                never = self.complain() => match never {},
+                found = successor(self, node) => found,
+                never = Box::pin(self.complain()) => match never {},
             };
         }
         let mut pause = SUSPECT_AFTER;
         loop {
-            // On a slow link, the answer to this waits behind the one that is on its way.
-            let received = node.line.received();
-            let answer = timeout(2 * SUSPECT_AFTER, self.fleet.locate(&node.addr)).await;
-            if !matches!(answer, Ok(Ok(_))) && node.line.received() == received {
+            if self.is_mute(node).await {
                 let found = self.find(want, true).await?;
                 if found.addr != node.addr {
                     return Ok(found);
@@ -250,6 +299,15 @@ impl Route {
             sleep(pause).await;
             pause = (2 * pause).min(members::POLL);
         }
+    }
+
+    /// Asks `node` a question, and says whether nothing at all has come from it since.
+    async fn is_mute(&self, node: &Node) -> bool {
+        // On a slow link, the answer waits behind the one that is on its way.
+        let (fleet, received) = (&self.fleet, node.line.received());
+        let limit = 2 * SUSPECT_AFTER.max(fleet.pace.round_trip());
+        let answer = within(limit, Box::pin(fleet.locate_for(Why::Again, &node.addr))).await;
+        !matches!(answer, Some(Ok(_))) && node.line.received() == received
     }
 
     /// Runs a request that is safe to repeat, until a node answers it or time runs out.
@@ -327,7 +385,7 @@ impl Route {
                         result => return result,
                     },
                     rival = async {
-                        sleep(SUSPECT_AFTER).await;
+                        attend(self.suspect_after()).await;
                         self.rival(&node, want).await
                     } => rival?,
                 };

@@ -1,8 +1,12 @@
 //! Finding a node to send to.
 //!
 //! Each address is asked on its own schedule, so one that hangs delays none of the others. The
-//! search starts with the likeliest, and widens only while that one does not settle it. A member
-//! that has answered is not polled: it holds the next call until it has something else to say.
+//! search starts with the likeliest member, and widens only while that one does not settle it. A
+//! member that has answered is not polled: it holds the next call until it has something else to say.
+//!
+//! Only while no member names a leader does it go on to the [entrances](Entrances).
+
+mod entrances;
 
 use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
@@ -10,17 +14,20 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use shardroot_wire::pb::{self, Role};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use self::entrances::Entrances;
+use crate::budget::Why;
 use crate::fleet::Located;
+use crate::pace::{Awake, SUSPECT_AFTER};
 use crate::route::{Node, Route, replaced};
 use crate::{Error, Result};
 
-/// How long one address may keep the search waiting before it asks the next too.
-pub(crate) const WIDEN_AFTER: Duration = Duration::from_millis(10);
-/// With so many yet to answer, it turns to no more of the cluster. All may only be slow, and each new
-/// connection would make them slower.
-pub(crate) const MOST_UNHEARD: usize = 12;
+/// The longest that it goes without a look at what others have learned.
+const TICK: Duration = Duration::from_millis(100);
+/// How long a member that waits for a leader is the only one asked. The others have been dialled by
+/// the time that one is elected.
+const ONE_MEMBER_FOR: Duration = Duration::from_millis(100);
 /// How long to hold out for the preferred replica when another will do.
 const PREFER_FOR: Duration = Duration::from_millis(50);
 /// How long to wait for a member to answer at its own address, when one has at another.
@@ -35,7 +42,8 @@ pub(crate) const HOLD: Duration = Duration::from_secs(5);
 pub(crate) const MAP_POLL: Duration = Duration::from_secs(1);
 /// How long a search goes by a map that seems not to have changed.
 const MAP_TRUST: Duration = Duration::from_secs(5);
-/// How long no node may serve before the search turns to every address that it has heard of.
+/// How long an election may take. It is also how long no node may serve before the search turns to
+/// every address that the client has heard of.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -75,14 +83,23 @@ impl Want {
         info.role() == Role::Standby && info.leader.is_empty() && !is_read
     }
 
+    /// The member to ask next, by what another has said.
+    fn likeliest(self, info: &pb::NodeInfo) -> Option<&String> {
+        match self {
+            Want::Leader { min_term } if info.term < min_term => None,
+            Want::Replica { turn } => {
+                let near = info.members.len().saturating_sub(info.standbys as usize);
+                info.members.get(turn.checked_rem(near)?)
+            }
+            _ => Some(&info.leader).filter(|addr| !addr.is_empty()),
+        }
+    }
+
     /// Whether a serving node is the best that this could get.
     pub fn prefers(self, info: &pb::NodeInfo) -> bool {
         match self {
             Want::Leader { min_term } => info.role() == Role::Leader && info.term >= min_term,
-            Want::Replica { turn } => {
-                let near = info.members.len().saturating_sub(info.standbys as usize);
-                near == 0 || info.members[turn % near] == info.addr
-            }
+            Want::Replica { .. } => self.likeliest(info).is_none_or(|addr| *addr == info.addr),
             Want::Nearest { max_stale } => {
                 info.role() != Role::Standby
                     || info.lag_ms.is_some_and(|lag| Duration::from_millis(lag) <= max_stale)
@@ -100,20 +117,35 @@ enum Found {
     Stranger(String),
 }
 
+/// Its times count from its start, and leave out any in which the process stood still.
 pub(crate) struct Search<'a> {
     route: &'a Route,
     want: Want,
     is_named: bool,
-    started: Instant,
+    /// The leader whose successor it looks for. That may only be overloaded, so it is asked last.
+    silent: Option<String>,
+    clock: Awake,
+    /// Members that have yet to be asked.
     waiting: VecDeque<String>,
-    /// When to turn to every known address. `None` once a serving node has answered.
-    lost_at: Option<Instant>,
+    entrances: Entrances,
+    /// Each has one question in `asking`, or rests among the entrances.
     asked: HashSet<String>,
     asking: FuturesUnordered<BoxFuture<'a, (String, Result<Found>)>>,
     /// Those of `asked` that have neither answered nor failed yet.
     unheard: HashSet<String>,
+    /// When the last of those was asked, unless it was known to fail.
+    widened: Option<Duration>,
+    /// When the last member was.
+    member_asked: Duration,
+    /// The nodes that served by their last word.
+    serving: HashSet<String>,
+    /// The members among them that answered at their own addresses, and knew a leader.
+    led: HashSet<String>,
+    /// When the last node left `serving`, and when a member last gave reason to wait for an election.
+    served: Duration,
+    followed: Option<Duration>,
     /// A node that will do, and when to settle for it.
-    fallback: Option<(Node, Instant)>,
+    fallback: Option<(Node, Duration)>,
     /// Why the partition seems to be gone, or never to have been. One node's word is not enough,
     /// so this ends the search only if all have been heard, and none has shown otherwise.
     doubt: Option<Error>,
@@ -126,17 +158,23 @@ pub(crate) struct Search<'a> {
 
 impl<'a> Search<'a> {
     pub fn new(route: &'a Route, want: Want, is_named: bool) -> Self {
-        let started = Instant::now();
         Self {
             route,
             want,
             is_named,
-            started,
-            waiting: route.candidates().into(),
-            lost_at: Some(started + LOST_AFTER),
+            silent: None,
+            clock: Awake::new(),
+            waiting: route.members().into(),
+            entrances: Entrances::default(),
             asked: HashSet::new(),
             asking: FuturesUnordered::new(),
             unheard: HashSet::new(),
+            widened: None,
+            member_asked: Duration::ZERO,
+            serving: HashSet::new(),
+            led: HashSet::new(),
+            served: Duration::ZERO,
+            followed: None,
             fallback: None,
             doubt: None,
             is_there: false,
@@ -145,70 +183,157 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// One for whoever leads after `term`, whose leader at `silent` has stopped answering.
+    pub fn for_successor(route: &'a Route, term: u64, silent: String) -> Self {
+        let mut search = Self::new(route, Want::Leader { min_term: term + 1 }, true);
+        search.waiting.retain(|addr| *addr != silent);
+        search.waiting.push_back(silent.clone());
+        Self { silent: Some(silent), followed: Some(Duration::ZERO), ..search }
+    }
+
     pub async fn run(mut self) -> Result<Node> {
         loop {
-            if let Some((node, _)) = self.fallback.take_if(|(_, until)| *until <= Instant::now()) {
+            let age = self.clock.age();
+            if let Some((node, _)) = self.fallback.take_if(|(_, until)| *until <= age) {
                 return Ok(node);
             }
             if self.route.fleet.known.map().retired.contains_key(&self.route.partition) {
                 return Err(Error::retired());
             }
-            // The answer may name more machines.
-            let names = &self.route.fleet.names;
-            let awaits_name =
-                self.unheard.iter().chain(self.waiting.front()).any(|it| !names.is_known(it));
-            self.widen();
+            let due = self.widen();
             if let Want::Nearest { .. } = self.want {
-                self.ask_all_members();
+                // They are asked at the same moment, so that the nearest is the first to answer.
+                self.route.members().into_iter().for_each(|addr| self.ask_once(addr, Why::Needed));
             }
-            if let Some(doubt) = self.doubt.take_if(|_| self.unheard.is_empty() && !self.is_there) {
+            let has_heard_all = self.unheard.is_empty() && due.is_none();
+            if let Some(doubt) = self.doubt.take_if(|_| has_heard_all && !self.is_there) {
                 return Err(doubt);
             }
-            let more_to_do = !self.waiting.is_empty() || self.fallback.is_some() || awaits_name;
-            tokio::select! {
-                Some((addr, found)) = self.asking.next() => {
-                    if let Some(node) = self.weigh(addr, found)? {
-                        return Ok(node);
-                    }
-                }
-                () = sleep(WIDEN_AFTER), if more_to_do => {}
+            self.look_further();
+            let due = due.into_iter().chain(self.fallback.as_ref().map(|it| it.1)).min();
+            let heard = tokio::select! {
+                biased;
+                Some(heard) = self.asking.next() => Some(heard),
+                () = sleep(due.map_or(TICK, |due| TICK.min(due.saturating_sub(age)))) => None,
+            };
+            self.clock.advance(TICK);
+            if let Some((addr, found)) = heard
+                && let Some(node) = self.weigh(addr, found)?
+            {
+                return Ok(node);
             }
         }
     }
 
     fn is_lost(&self) -> bool {
-        self.lost_at.is_some_and(|at| at <= Instant::now())
+        self.serving.is_empty() && self.clock.age() >= self.served + LOST_AFTER
     }
 
-    fn widen(&mut self) {
-        if self.waiting.is_empty() {
-            self.try_next(self.route.fleet.seeds_aliases());
+    /// Asks the members and the entrances whose turn has come. Says when the next one's will.
+    fn widen(&mut self) -> Option<Duration> {
+        loop {
+            self.waiting.retain(|addr| !self.asked.contains(addr));
+            let (addr, due, why) = match self.waiting.front() {
+                Some(member) => self.plan_member(member),
+                None => self.plan_entrance()?,
+            };
+            if due > self.clock.age() {
+                return Some(due);
+            }
+            if self.waiting.pop_front().is_none() {
+                self.entrances.enter(&addr);
+            }
+            self.ask_once(addr, why);
         }
-        while let Some(addr) = self.waiting.pop_front() {
-            if self.asked.insert(addr.clone()) {
-                self.unheard.insert(addr.clone());
-                return self.ask(addr, Duration::ZERO, None);
+    }
+
+    fn after_last(&self, wait: Duration) -> Duration {
+        self.widened.map_or(Duration::ZERO, |at| at + wait)
+    }
+
+    fn plan_member(&self, addr: &str) -> (String, Duration, Why) {
+        let wait = self.route.fleet.pace.widen_after();
+        let (due, why) = match self.want {
+            Want::Leader { .. } if !self.led.is_empty() => {
+                (self.after_last(wait.max(ONE_MEMBER_FOR)), Why::Guess)
+            }
+            _ if self.awaits_member() => (self.after_last(wait), Why::Guess),
+            _ if self.silent.is_some() => (Duration::ZERO, Why::Guess),
+            _ => (Duration::ZERO, Why::Needed),
+        };
+        (addr.into(), due, why)
+    }
+
+    fn awaits_member(&self) -> bool {
+        self.unheard.iter().any(|addr| !self.entrances.has(addr))
+    }
+
+    /// When the members will have had their time.
+    fn members_until(&self) -> Duration {
+        let elected = self.followed.map(|at| at + LOST_AFTER).filter(|_| self.doubt.is_none());
+        let heard =
+            self.awaits_member().then(|| self.member_asked + self.route.fleet.pace.suspect_after());
+        elected.unwrap_or_default().max(heard.unwrap_or_default())
+    }
+
+    fn plan_entrance(&self) -> Option<(String, Duration, Why)> {
+        let (fleet, until) = (&self.route.fleet, self.members_until());
+        if self.clock.age() < until {
+            return Some((String::new(), until, Why::Guess));
+        }
+        let is_new = |addr: &String| !self.asked.contains(addr);
+        let mut addrs = match self.serving.is_empty() {
+            true => fleet.entrances().into_iter().filter(is_new),
+            false => fleet.given().into_iter().filter(is_new),
+        };
+        let addr = match self.led.is_empty() {
+            true => addrs.next()?,
+            false if self.silent.is_some() => return None,
+            // The leader is known and out of reach. This may be a tunnel to it.
+            false => addrs.find(|addr| !fleet.known.is_member(addr))?,
+        };
+        // Once one has given the map, the others can only have a later one.
+        let has_map = self.doubt.is_none() && self.serving.iter().any(|it| self.entrances.has(it));
+        Some(match has_map {
+            true => (addr, self.after_last(SUSPECT_AFTER), Why::Poll),
+            false if self.unheard.is_empty() => (addr, Duration::ZERO, Why::Guess),
+            false => (addr, self.after_last(fleet.pace.widen_after()), Why::Guess),
+        })
+    }
+
+    /// While the members lead nowhere, it watches for a later map, or for any way into the cluster.
+    fn look_further(&mut self) {
+        let (fleet, age) = (&self.route.fleet, self.clock.age());
+        if !self.led.is_empty() || age < self.members_until() {
+            return;
+        }
+        if let Some(addr) = self.entrances.next_poll(age) {
+            self.ask(addr, (Why::Poll, Duration::ZERO), None);
+        }
+        if self.is_lost() {
+            self.try_next(fleet.known.mapped(self.route.partition));
+            let is_new = |addr: &String| !self.asked.contains(addr);
+            if let Some(addr) = fleet.budget.detour(|| fleet.everyone(), is_new) {
+                self.entrances.enter_once(&addr);
+                self.ask_once(addr, Why::Needed);
             }
         }
-        if self.is_lost() && self.unheard.len() < MOST_UNHEARD {
-            let everyone = self.route.fleet.everyone();
-            self.waiting.extend(everyone.into_iter().find(|addr| !self.asked.contains(addr)));
-        }
     }
 
-    /// Asks them at the same moment, so that the nearest is the first to answer.
-    fn ask_all_members(&mut self) {
-        let named = self.route.seen.addrs.lock().clone();
-        for addr in named.into_iter().chain(self.route.fleet.known.mapped(self.route.partition)) {
-            if self.asked.insert(addr.clone()) {
-                self.unheard.insert(addr.clone());
-                self.ask(addr, Duration::ZERO, None);
+    /// Asks `addr`, unless it is being asked already.
+    fn ask_once(&mut self, addr: String, why: Why) {
+        if !addr.is_empty() && self.asked.insert(addr.clone()) {
+            self.widened = (!self.route.fleet.budget.fails(&addr)).then(|| self.clock.age());
+            if !self.entrances.has(&addr) {
+                self.member_asked = self.clock.age();
             }
+            self.unheard.insert(addr.clone());
+            self.ask(addr, (why, Duration::ZERO), None);
         }
     }
 
-    fn ask(&mut self, addr: String, after: Duration, known: Option<pb::NodeInfo>) {
-        let hold = known.as_ref().map(|_| if self.lost_at.is_some() { LOST_AFTER } else { HOLD });
+    fn ask(&mut self, addr: String, (why, after): (Why, Duration), known: Option<pb::NodeInfo>) {
+        let hold = known.as_ref().map(|_| if self.serving.is_empty() { LOST_AFTER } else { HOLD });
         let hold_ms = hold.unwrap_or_default().as_millis() as u32;
         let request = pb::LocateRequest { known, hold_ms, ..Default::default() };
         let (route, is_named, lost) = (self.route, self.is_named, self.is_lost());
@@ -216,23 +341,34 @@ impl<'a> Search<'a> {
             if !after.is_zero() {
                 sleep(after).await;
             }
-            let found = visit(route, &addr, request, is_named, lost).await;
+            let visit = visit(route, &addr, request, is_named, lost);
+            let found = route.fleet.budget.ask(&addr, why, visit).await;
             (addr, found)
         }));
     }
 
     /// Takes `addr` if it is what we want, and otherwise plans to ask it again.
     fn weigh(&mut self, addr: String, found: Result<Found>) -> Result<Option<Node>> {
-        let age = self.started.elapsed();
+        let age = self.clock.age();
         let mut pause = (age / 32).clamp(age.clamp(POLL[0], POLL[1]), POLL[2]);
-        let mut known = None;
         self.unheard.remove(&addr);
-        match found {
+        if self.serving.remove(&addr) {
+            self.served = age;
+        }
+        if self.led.remove(&addr) && matches!(found, Ok(Found::Member(_))) {
+            self.followed = Some(age);
+        }
+        let next = match found {
             Err(Error::Unavailable(why)) => {
                 self.route.note_trouble(why);
+                if self.entrances.forget_detour(&addr) {
+                    self.asked.remove(&addr);
+                    return Ok(None);
+                }
                 if self.is_held {
                     pause = age.clamp(POLL[0], POLL[2]);
                 }
+                (Why::Again, pause)
             }
             Err(error) => return Err(error),
             Ok(Found::Stranger(what)) => {
@@ -240,35 +376,64 @@ impl<'a> Search<'a> {
                 if self.route.seen.addrs.lock().contains(&addr) {
                     self.doubt = Some(replaced(what));
                 }
-                pause = MAP_POLL;
+                (Why::Poll, MAP_POLL)
             }
             Ok(Found::Elsewhere(info)) => {
                 self.follow_map(&addr, info);
-                pause = MAP_POLL;
+                (Why::Poll, MAP_POLL)
             }
-            Ok(Found::Member(info)) => {
-                // A blank node says 0 too.
-                self.is_there |= info.head.is_some() || !info.members.is_empty();
-                let node = Node { line: self.route.fleet.line(&addr)?, addr: addr.clone(), info };
-                if self.accepts(&node)? {
-                    return Ok(Some(node));
-                }
-                if self.is_lost() {
-                    self.try_next(self.route.fleet.known.mapped(self.route.partition));
-                }
-                self.is_held |= !node.info.members.is_empty();
-                self.is_direct |= node.info.addr == addr || node.info.members.is_empty();
-                if self.is_direct || !matches!(self.want, Want::Leader { .. }) {
-                    (known, pause) = (Some(node.info.clone()), pause.min(POLL[1]));
-                } else if age >= DIRECT_FOR {
-                    // It may be a balancer, and the only way in. Its next connection leads elsewhere.
-                    self.route.fleet.redial(&addr);
-                }
-                self.try_next(node.info.members);
-                self.try_next(vec![node.info.leader]);
+            Ok(Found::Member(info)) => return self.weigh_member(addr, info, pause),
+        };
+        if self.entrances.has(&addr) && (next.0 == Why::Poll || !self.serving.is_empty()) {
+            self.entrances.rest(addr, age);
+        } else {
+            self.ask(addr, next, None);
+        }
+        Ok(None)
+    }
+
+    fn weigh_member(
+        &mut self,
+        addr: String,
+        info: pb::NodeInfo,
+        mut pause: Duration,
+    ) -> Result<Option<Node>> {
+        let (fleet, age) = (&self.route.fleet, self.clock.age());
+        // A blank node says 0 too.
+        self.is_there |= info.head.is_some() || !info.members.is_empty();
+        let node = Node { line: fleet.line(&addr)?, addr: addr.clone(), info };
+        if self.accepts(&node)? {
+            return Ok(Some(node));
+        }
+        let info = node.info;
+        self.take_for_member(&addr);
+        self.is_held |= !info.members.is_empty();
+        self.is_direct |= info.addr == addr || info.members.is_empty();
+        if serves(&info) && info.addr == addr {
+            if !info.leader.is_empty() {
+                self.led.insert(addr.clone());
+            }
+            if !info.leader.is_empty() || info.role() == Role::Follower {
+                self.followed.get_or_insert(age);
             }
         }
-        self.ask(addr, pause, known);
+        let others = info.members.iter().filter(|it| Some(*it) != self.silent.as_ref());
+        self.try_next(others.cloned().collect());
+        let likeliest = self.want.likeliest(&info).filter(|it| !self.asked.contains(*it)).cloned();
+        let (mut why, mut known) = (Why::Again, None);
+        if self.is_direct || !matches!(self.want, Want::Leader { .. }) {
+            (known, pause) = (Some(info), pause.min(POLL[1]));
+        } else if age >= DIRECT_FOR {
+            // It may be a balancer, and the only way in. Its next connection leads elsewhere.
+            fleet.redial(&addr);
+            why = Why::Guess;
+        }
+        if let Some(likeliest) = likeliest {
+            // That one will probably end the search.
+            pause = pause.max(fleet.pace.widen_after());
+            self.ask_once(likeliest, Why::Needed);
+        }
+        self.ask(addr, (why, pause), known);
         Ok(None)
     }
 
@@ -280,7 +445,7 @@ impl<'a> Search<'a> {
             let why = format!("{addr} is left over from before the partition was recreated");
             self.route.note_trouble(why);
         } else if serves(&info) {
-            self.lost_at = None;
+            self.serving.insert(addr.into());
             if members.is_empty() && seen.origin.get().is_none() {
                 let last = fleet.known.map().partitions.last().map_or(info.partition, |it| it.id);
                 let why = format!(
@@ -306,7 +471,7 @@ impl<'a> Search<'a> {
             }
             return Ok(matches!(self.want, Want::Member));
         }
-        self.lost_at = None;
+        self.serving.insert(node.addr.clone());
         if self.want.passes_over(&node.info, self.route.seen.origin.get().map(|it| it.1)) {
             self.route.note_trouble(format!("{} stands by, and knows of no leader", node.addr));
             return Ok(matches!(self.want, Want::Member));
@@ -322,11 +487,11 @@ impl<'a> Search<'a> {
             Want::Nearest { .. }
                 if is_preferred && !node.info.members.iter().all(|it| self.asked.contains(it)) =>
             {
-                self.started.elapsed()
+                self.clock.age()
             }
             _ => return Ok(is_preferred),
         };
-        self.fallback.get_or_insert_with(|| (node.clone(), Instant::now() + wait));
+        self.fallback.get_or_insert_with(|| (node.clone(), self.clock.age() + wait));
         Ok(is_preferred && matches!(self.want, Want::Replica { .. }))
     }
 
@@ -335,9 +500,17 @@ impl<'a> Search<'a> {
         members.is_empty() || members.contains(addr)
     }
 
+    fn take_for_member(&mut self, addr: &str) {
+        if self.entrances.forget(addr) {
+            self.asked.remove(addr);
+        }
+    }
+
     fn try_next(&mut self, addrs: Vec<String>) {
         for addr in addrs.into_iter().rev() {
+            self.take_for_member(&addr);
             if !addr.is_empty() && !self.asked.contains(&addr) {
+                self.waiting.retain(|it| *it != addr);
                 self.waiting.push_front(addr);
             }
         }
@@ -367,6 +540,8 @@ async fn visit(
         // A node that was replaced knows only the members of its day, but it still keeps the map.
         if lost && !serves(&info) && fleet.map_is_older_than(MAP_POLL) {
             fleet.fetch_map(addr).await?;
+        } else if serves(&info) && !info.members.is_empty() {
+            fleet.fetch_first_map(addr).await;
         }
         return Ok(Found::Member(info));
     }

@@ -1,63 +1,36 @@
 //! Watching for the successor of a leader that has gone silent.
 //!
-//! An overloaded leader is silent too, for every client and again at each request. If each silence
-//! began a search, the searches would keep it overloaded. So all of a route's suspicions share one
-//! search, which outlasts them, and whose calls the nodes hold until they have news.
+//! An overloaded leader is silent too, for every client and again at each request. So a route's
+//! suspicions share one search, which asks the followers, and ends when the last of them does.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
 
+use crate::Result;
+use crate::crowd::{Joinable, share};
 use crate::route::{Node, Route};
-use crate::search::Want;
-use crate::{Error, Result};
-
-/// How long a search goes on after the last silence began.
-const LINGER: Duration = Duration::from_secs(10);
+use crate::search::Search;
 
 /// The searches under way, by the term of the leader that they would replace.
 #[derive(Default)]
-pub(crate) struct Vigils(Mutex<HashMap<u64, Vigil>>);
+pub(crate) struct Vigils(Mutex<HashMap<u64, Joinable>>);
 
-struct Vigil {
-    found: watch::Receiver<Option<Result<Node>>>,
-    wanted: Instant,
-}
-
-/// Finds a leader of a later term than `term`, for as long as that takes.
-pub(crate) async fn successor(route: &Arc<Route>, term: u64) -> Result<Node> {
-    let mut found = {
+/// Finds a leader of a later term than the `silent` one's, for as long as that takes.
+pub(crate) async fn successor(route: &Arc<Route>, silent: &Node) -> Result<Node> {
+    route.seen.check()?;
+    let (term, addr) = (silent.info.term, silent.addr.clone());
+    let vigil = {
         let mut vigils = route.vigils.0.lock();
-        let vigil = vigils.entry(term).or_insert_with(|| {
-            let (sender, found) = watch::channel(None);
-            route.fleet.runtime.spawn(keep_vigil(route.clone(), term, sender));
-            Vigil { found, wanted: Instant::now() }
-        });
-        vigil.wanted = Instant::now();
-        vigil.found.clone()
+        vigils.retain(|_, it| it.join().is_some());
+        vigils.get(&term).and_then(Joinable::join).unwrap_or_else(|| {
+            let own = route.clone();
+            let (vigil, joinable) =
+                share(route, async move { Search::for_successor(&own, term, addr).run().await });
+            vigils.insert(term, joinable);
+            vigil
+        })
     };
-    let found = found.wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
-    found.unwrap_or_else(|| Err(Error::Failed("the client's runtime has stopped".into())))
-}
-
-async fn keep_vigil(route: Arc<Route>, term: u64, sender: watch::Sender<Option<Result<Node>>>) {
-    let mut search = std::pin::pin!(route.find(Want::Leader { min_term: term + 1 }, true));
-    loop {
-        let found = tokio::select! {
-            found = &mut search => Some(found),
-            () = sleep(LINGER / 10) => None,
-        };
-        let mut vigils = route.vigils.0.lock();
-        // The map holds one receiver. With only this task left, the client has been dropped.
-        let is_wanted = sender.receiver_count() > 1 || vigils[&term].wanted.elapsed() < LINGER;
-        if found.is_some() || !is_wanted || Arc::strong_count(&route) == 1 {
-            vigils.remove(&term);
-            sender.send_replace(found);
-            return;
-        }
-    }
+    vigil.await
 }

@@ -116,6 +116,9 @@ impl Client {
             let list = rpc(&node).ranges(request).await?.into_inner();
             // So no leader that has yet to see these tenures judges a commit under them.
             route.seen.saw(list.seq);
+            if may_be_stale {
+                route.note_lead(node);
+            }
             Ok(list)
         };
         match self.retry(route.reader(0), call).await {

@@ -23,12 +23,21 @@ use super::router::{Request, Router, State};
 use super::routes::Way;
 use super::suspects::{FEW, Suspects};
 use super::waiting::{Ticket, WayId};
+use crate::budget::Why;
 use crate::fleet::{ASK_TIMEOUT, Fleet, ask};
 use crate::known::Known;
+use crate::pace::Awake;
 use crate::{Cause, Client, Error, Result, Seq};
 
 /// How long a hint has to lead somewhere before all partitions are asked.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// The same in a large pool while the hinted partition has yet to answer. It may be electing a
+/// leader, and a survey is work for every partition.
+const ELECTION: Duration = Duration::from_secs(1);
+/// A partition's first answer takes up to so many of the client's round trips, which come on top.
+const TRIPS: u32 = 4;
+/// So many nodes are asked at once whether they could give hints.
+const AT_ONCE: usize = 3;
 /// The pause before a partition is asked again is a share of the wait, within these.
 const POLL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(500)];
 const POLL_SHARE: u32 = 8;
@@ -80,7 +89,8 @@ struct Seeker {
     router: Arc<Router>,
     has_ended: bool,
     /// When each range was first found to have requests and no way.
-    since: HashMap<WayId, Instant>,
+    since: HashMap<WayId, Duration>,
+    clock: Awake,
     /// When each last answered, or `None` while it is being asked.
     answered: HashMap<Source, Option<Instant>>,
     /// Where the requests wait that hints have not helped.
@@ -91,7 +101,8 @@ struct Seeker {
 /// Runs until no request waits.
 pub(super) fn seek(router: Arc<Router>) -> impl Future<Output = ()> {
     let (since, answered, lost, suspects) = Default::default();
-    let mut seeker = Seeker { router, has_ended: false, since, answered, lost, suspects };
+    let clock = Awake::new();
+    let mut seeker = Seeker { router, has_ended: false, since, clock, answered, lost, suspects };
     async move {
         let mut questions = FuturesUnordered::new();
         while let Some(wanted) = seeker.wanted() {
@@ -152,21 +163,26 @@ fn question(client: Client, source: Source, lost: &[Range<u64>]) -> BoxFuture<'s
 
 async fn hints(client: &Client, lost: String) -> Option<pb::RouteList> {
     let fleet = &client.route().fleet;
-    let addr = match fleet.any_seed().await {
-        Ok(addr) => addr,
-        Err(_) => stand_in(fleet).await?,
-    };
+    let addr = guide(fleet).await?;
     let mut node = GroupsClient::new(fleet.line(&addr).ok()?.channel);
     ask(&addr, node.routes(pb::RoutesRequest { lost })).await.ok()
 }
 
-/// A node to ask once the seeds are gone. All clients try the same few, and so still share surveys.
-async fn stand_in(fleet: &Fleet) -> Option<String> {
+/// A seed that answers, or once those are gone one of the map's first nodes. All clients try the same
+/// few, and so share surveys.
+async fn guide(fleet: &Fleet) -> Option<String> {
     let map = fleet.known.map();
     let members = map.partitions.iter().flat_map(|it| &it.members);
-    let addrs = Vec::from_iter(members.take(FEW).map(|it| it.addr.clone()));
-    let ask = |addr: String| async move { fleet.locate(&addr).await.is_ok().then_some(addr) };
-    stream::iter(addrs).map(ask).buffer_unordered(3).filter_map(std::future::ready).next().await
+    let stand_ins = Vec::from_iter(members.take(FEW).map(|it| it.addr.clone()));
+    let ask = |(place, addr): (usize, String)| async move {
+        // The first has a start, so that the others are seldom dialled.
+        if place % AT_ONCE > 0 {
+            sleep(fleet.pace.widen_after()).await;
+        }
+        fleet.locate_for(Why::Guess, &addr).await.is_ok().then_some(addr)
+    };
+    let addrs = fleet.spread_seeds(AT_ONCE).chain(stream::iter(stand_ins)).enumerate();
+    addrs.map(ask).buffer_unordered(AT_ONCE).filter_map(std::future::ready).next().await
 }
 
 impl Seeker {
@@ -194,7 +210,12 @@ impl Seeker {
         }
         let known = &state.knowledge;
         let wayless = state.routes.wayless(&known.hints);
-        let since = |range| self.since.get(&range).copied().unwrap_or(now);
+        self.clock.advance(TICK[1]);
+        let (fleet, age) = (&self.router.client.route().fleet, self.clock.age());
+        let (lag, has_many) =
+            (TRIPS * fleet.pace.round_trip(), fleet.known.map().partitions.len() > FEW + 1);
+        let is_asked = |source| self.answered.get(&source).is_some_and(Option::is_none);
+        let since = |range| self.since.get(&range).copied().unwrap_or(age);
         self.since = wayless.iter().map(|&(range, ..)| (range, since(range))).collect();
         let (mut wanted, mut lost_for, mut long_lost) = (BTreeMap::new(), None, Vec::new());
         let mut want = |source, pause: Duration| {
@@ -203,17 +224,21 @@ impl Seeker {
         };
         self.lost.clear();
         for (range, hint, interval) in wayless {
-            let waited = now - self.since[&range];
+            let waited = age - self.since[&range];
             match hint {
                 Some(it) => {
                     want(Source::Partition(it), (waited / POLL_SHARE).clamp(POLL[0], POLL[1]))
                 }
                 None => want(Source::Hints, 4 * PATIENCE),
             }
-            if waited >= PATIENCE || (hint.is_none() && known.has_asked) {
+            let is_slow = has_many && is_asked(hint.map_or(Source::Hints, Source::Partition));
+            if waited >= lag + if is_slow { ELECTION } else { PATIENCE }
+                || (hint.is_none() && known.has_asked)
+            {
                 lost_for = Some(lost_for.map_or(waited, |least| waited.min(least)));
-                long_lost
-                    .extend((waited >= LONG_PATIENCE || hint.is_none()).then_some(interval.start));
+                long_lost.extend(
+                    (waited >= lag + LONG_PATIENCE || hint.is_none()).then_some(interval.start),
+                );
                 self.lost.push(interval);
             }
         }
@@ -226,7 +251,6 @@ impl Seeker {
             if is_large {
                 want(Source::Survey, pause);
                 self.suspects.holders().for_each(|it| want(Source::Partition(it), pause));
-                let is_asked = |source| self.answered.get(&source).is_some_and(Option::is_none);
                 let idle = pooled.copied().filter(|&it| {
                     !is_asked(Source::Partition(it)) && !is_asked(Source::Chance(it))
                 });

@@ -6,10 +6,14 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use shardroot_wire::pb;
 use tokio::time::{sleep, timeout};
 
+use crate::budget::Why;
 use crate::fleet::{Fleet, Located};
 use crate::route::{Backoff, replaced};
-use crate::search::{MOST_UNHEARD, WIDEN_AFTER, serves};
+use crate::search::serves;
 use crate::{Client, Error, Result};
+
+/// With so many yet to answer, it turns to no more of the cluster.
+const MOST_UNHEARD: usize = 12;
 
 /// What came of asking one address. Any map has been taken in.
 enum Heard {
@@ -50,11 +54,21 @@ impl Client {
         let (mut asked, mut asking) = (HashSet::new(), FuturesUnordered::new());
         let (mut has_map, mut trouble, mut stranger) = (false, None, String::new());
         loop {
-            let others = (asking.len() < MOST_UNHEARD).then(|| fleet.everyone());
-            let mut addrs = route.candidates().into_iter().chain(others.into_iter().flatten());
-            let next = addrs.find(|addr| asked.insert(addr.clone()));
-            let may_widen = next.is_some();
-            asking.extend(next.map(|addr| hear(fleet, addr)));
+            let is_new = |addr: &String| !asked.contains(addr);
+            let next = route.candidates().into_iter().find(is_new).or_else(|| match has_map {
+                _ if asking.len() >= MOST_UNHEARD => None,
+                // This side's link works, and the rounds end with this one.
+                true => fleet.everyone().into_iter().find(is_new),
+                false => fleet.budget.detour(|| fleet.everyone(), is_new),
+            });
+            let (may_widen, why) =
+                (next.is_some(), if asking.is_empty() { Why::Again } else { Why::Guess });
+            asked.extend(next.clone());
+            asking.extend(
+                next.map(
+                    |addr| async move { fleet.budget.ask(&addr, why, hear(fleet, &addr)).await },
+                ),
+            );
             tokio::select! {
                 heard = asking.next() => match heard {
                     Some(Ok(Heard::Current)) => return Ok(()),
@@ -65,21 +79,21 @@ impl Client {
                     None if has_map => return Ok(()),
                     None => return Err(trouble.unwrap_or_else(|| replaced(stranger))),
                 },
-                () = sleep(WIDEN_AFTER), if may_widen => {}
+                () = sleep(fleet.pace.widen_after()), if may_widen => {}
             }
         }
     }
 }
 
-async fn hear(fleet: &Fleet, addr: String) -> Result<Heard> {
-    let info = match fleet.identify(&addr, pb::LocateRequest::default()).await? {
+async fn hear(fleet: &Fleet, addr: &str) -> Result<Heard> {
+    let info = match fleet.identify(addr, pb::LocateRequest::default()).await? {
         Located::Ours(info) => info,
         Located::Stranger(what) => return Ok(Heard::Stranger(what)),
     };
     let is_lone = serves(&info) && info.members.is_empty();
     let is_blank = !serves(&info) && info.members.is_empty();
     // A node that was rebuilt has no map at first.
-    if is_blank || (fleet.fetch_map(&addr).await?.partitions.is_empty() && !is_lone) {
+    if is_blank || (fleet.fetch_map(addr).await?.partitions.is_empty() && !is_lone) {
         return Err(Error::Unavailable(format!("{addr} has no map yet")));
     }
     Ok(if serves(&info) { Heard::Current } else { Heard::Dated })

@@ -1,4 +1,4 @@
-//! The timers of one stream: when to look for a rival, and to leave.
+//! When one stream looks for a rival, and when it is left.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -7,30 +7,44 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, Sleep, sleep};
+use tokio_util::sync::WaitForCancellationFutureOwned;
 
 use super::TICK;
 use crate::Result;
-use crate::route::{Node, Route, SUSPECT_AFTER};
+use crate::connections::Usage;
+use crate::pace::SUSPECT_AFTER;
+use crate::route::{Node, Route};
 use crate::search::Want;
 
 /// An idle stream is closed after this long, and one to a second-choice replica is moved.
 const LEASE: Duration = Duration::from_secs(5);
-
 /// After this long it looks for the nearest copy again, which may have been away.
 const NEAREST_LEASE: Duration = Duration::from_secs(60);
+/// After so long a pause, a silence may mean that only the connection is dead.
+const DORMANT_AFTER: Duration = Duration::from_secs(25);
+/// After so long a one, the next request begins with a search. That learns the store's `seq`, and a
+/// store cannot judge a commit whose `since` is tens of thousands of clients' names behind.
+const DATED_AFTER: Duration = Duration::from_secs(600);
 
 pub(super) struct Watch<'a> {
     route: &'a Arc<Route>,
     node: &'a Node,
     want: Want,
-    opened: Instant,
     heard: Instant,
+    ticked: Instant,
+    /// For how much of the node's silence this side has stood still.
+    stalled: Duration,
     idle: bool,
+    /// Nothing has come since a long pause.
+    was_dormant: bool,
     is_outdated: bool,
     /// When that was last asked.
     compared: Instant,
-    /// No request moves it. It fires about once in a lease, and only then is it set again.
-    lease: Pin<Box<Sleep>>,
+    /// Only a stream that may have a better node has one.
+    lease: Option<Pin<Box<Sleep>>>,
+    rest: Pin<Box<Sleep>>,
+    usage: Arc<Usage>,
+    let_go: Pin<Box<WaitForCancellationFutureOwned>>,
     /// The search for a node that has succeeded this one, while it is silent.
     rival: Option<BoxFuture<'a, Result<Node>>>,
 }
@@ -42,41 +56,67 @@ pub(super) enum Alarm {
 
 impl<'a> Watch<'a> {
     pub fn new(route: &'a Arc<Route>, node: &'a Node, want: Want) -> Self {
-        let (now, lease) = (Instant::now(), Box::pin(sleep(LEASE)));
-        let (opened, heard, idle, is_outdated) = (now, now, true, false);
-        let (compared, rival) = (now, None);
-        Self { route, node, want, opened, heard, idle, is_outdated, compared, lease, rival }
+        let (now, usage) = (Instant::now(), route.fleet.connections.usage(&node.addr));
+        let lease = match want {
+            Want::Nearest { .. } => Some(NEAREST_LEASE),
+            want => (!want.prefers(&node.info)).then_some(LEASE),
+        };
+        Self {
+            route,
+            node,
+            want,
+            heard: now,
+            ticked: now,
+            stalled: Duration::ZERO,
+            idle: true,
+            was_dormant: false,
+            is_outdated: false,
+            compared: now,
+            lease: lease.map(|it| Box::pin(sleep(it))),
+            rest: Box::pin(sleep(LEASE)),
+            let_go: Box::pin(usage.over.clone().cancelled_owned()),
+            usage,
+            rival: None,
+        }
     }
 
     pub fn poll_alarm(&mut self, cx: &mut Context) -> Poll<Alarm> {
         if let Some(Poll::Ready(found)) = self.rival.as_mut().map(|it| it.as_mut().poll(cx)) {
             return Poll::Ready(Alarm::Rival(found.map(Box::new)));
         }
-        while self.lease.as_mut().poll(cx).is_ready() {
-            let now = Instant::now();
-            let misplaced = match self.want {
-                Want::Nearest { .. } => now >= self.opened + NEAREST_LEASE,
-                want => !want.prefers(&self.node.info),
-            };
-            let end = if self.idle { self.heard } else { now } + LEASE;
-            if misplaced || end <= now {
+        while self.rest.as_mut().poll(cx).is_ready() {
+            let end = if self.idle { self.heard } else { Instant::now() } + LEASE;
+            if end <= Instant::now() {
                 return Poll::Ready(Alarm::LeaseEnded);
             }
-            self.lease.as_mut().reset(end);
+            self.rest.as_mut().reset(end);
         }
-        Poll::Pending
+        let has_ended = self.lease.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready())
+            || self.idle && self.let_go.as_mut().poll(cx).is_ready();
+        if has_ended { Poll::Ready(Alarm::LeaseEnded) } else { Poll::Pending }
     }
 
     /// Call this at least once in a [`TICK`] while requests wait.
     pub fn note_tick(&mut self) {
         let now = Instant::now();
         self.compare_certificates(now);
-        if now >= self.heard + SUSPECT_AFTER && self.rival.is_none() {
-            self.rival = Some(Box::pin(self.route.rival(self.node, self.want)));
+        self.usage.note_request();
+        self.stalled += (now - std::mem::replace(&mut self.ticked, now)).saturating_sub(2 * TICK);
+        let silence = (now - self.heard).saturating_sub(self.stalled);
+        if self.rival.is_none() && silence >= SUSPECT_AFTER && silence >= self.route.suspect_after()
+        {
+            let Self { route, node, want, was_dormant, .. } = *self;
+            self.rival = Some(Box::pin(async move {
+                tokio::select! {
+                    found = route.rival(node, want) => found,
+                    found = route.reconnect(node, want), if was_dormant => found,
+                }
+            }));
         }
     }
 
-    /// Whether the stream has the role of a replaced certificate, as of the last tick or idle spell.
+    /// Whether the stream has the role of a replaced certificate, or has been idle for too long, as of
+    /// the last tick or idle spell.
     pub fn is_outdated(&self) -> bool {
         self.is_outdated
     }
@@ -87,18 +127,30 @@ impl<'a> Watch<'a> {
     }
 
     pub fn note_answer(&mut self, now: Instant) {
-        (self.heard, self.rival) = (now, None);
+        if now - self.heard >= SUSPECT_AFTER {
+            self.route.note_false_alarm(now - self.heard);
+        }
+        (self.rival, self.was_dormant) = (None, false);
+        self.count_from(now);
     }
 
     /// The first after none. A node's silence counts only from when there was something to answer.
     pub fn note_request(&mut self, now: Instant) {
-        (self.heard, self.idle) = (now, false);
+        self.was_dormant |= now - self.heard >= DORMANT_AFTER;
+        self.is_outdated |= now - self.heard >= DATED_AFTER;
+        self.idle = false;
+        self.count_from(now);
         self.compare_certificates(now);
     }
 
     /// No request waits for an answer any more.
     pub fn note_idle(&mut self) {
         (self.idle, self.rival) = (true, None);
+    }
+
+    fn count_from(&mut self, now: Instant) {
+        (self.heard, self.ticked, self.stalled) = (now, now, Duration::ZERO);
+        self.usage.note_request();
     }
 
     fn compare_certificates(&mut self, now: Instant) {
