@@ -30,6 +30,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [busy-batches](commits/busy-batches.md) | Fewer batches on a busy machine, a quicker decoder, and a trial of ordering keys only for scans |
 | [production-rows](commits/production-rows.md) | Where a commit's time goes on one machine, requests that were decoded twice, sixteen switches that gained little, and the spikes |
 | [cores](commits/cores.md) | A low priority for background work and a core for the sockets, when each is safe, and the switches that were timed with them |
+| [many-names](commits/many-names.md) | What a name for each of a thousand clients in each range costs the store |
 | [lulls](commits/lulls.md) | Why background work does not wait for idle time, and no thread is in the idle class |
 | [roads-not-taken](commits/roads-not-taken.md) | Three gains that would bend a rule: lazy shard logs, logs made ahead, and a late sync of the mark |
 | [append](commits/append.md) | Appending after keys that were put |

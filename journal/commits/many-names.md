@@ -6,7 +6,7 @@ A group's receipts move with it, so a store knows a client by one name in each o
 
 In a profile of a leader with 1,000 callers, 15% of the commit threads' time was in `Clients::highest` and `memcmp`. We had gone there to look for `marks` and `lives::amend`, which were suspected of 4%. Neither was among the 45 largest, which go down to 0.3%, though parts of them may be inlined in `Round::judge`, which had 4% in all.
 
-The rest came from reading, and from a [loop](../patches/lone-requests.patch) that applies a million commits of random names in batches of 50, with a snapshot of the table held as a checkpoint would. It ran on a busy Xeon, with debug assertions.
+The rest came from reading, and from a loop that applies a million commits of random names in batches of 50, with a snapshot of the table held as a checkpoint would. It ran on a busy Xeon, with debug assertions.
 
 ## Dropping names stopped every copy for 80 ms
 

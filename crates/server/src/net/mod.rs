@@ -25,8 +25,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::TryStreamExt;
 use futures_util::future::{BoxFuture, Either, FutureExt, TryFutureExt, ready};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use hyper::body::Bytes;
 use hyper::{Request, Uri};
 use shardroot_wire::direct::Connection;
@@ -45,7 +45,7 @@ use tower::Service as _;
 pub use access::Access;
 pub(crate) use outgoing::{Carried, Label};
 pub use permit::Permit;
-pub(crate) use streams::{Framed, Requests, frame};
+pub(crate) use streams::{Framed, frame};
 pub(crate) use who::Who;
 
 use crate::runtimes::{Desks, Place, rehome};
@@ -266,11 +266,12 @@ impl Front {
             Ok(gate) => gate,
             Err(refusal) => return Either::Left(ready(Ok(refusal.into_http()))),
         };
-        let messages = |request| self.messages(request, caller, gate.clone());
+        let messages = |request| self.messages(request, caller, gate.clone()).boxed();
+        // With no box, all that a lone request passes lies in its stream's task.
         let counted = |request, asked: fn(&Bytes) -> Asked<'_>| {
             let (service, who) = (self.service.clone(), caller.who.clone());
             let count = move |message: &Bytes| service.top.note(&who, asked(message));
-            Box::pin(messages(request).inspect_ok(count))
+            self.messages(request, caller, gate.clone()).inspect_ok(count)
         };
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
@@ -342,12 +343,11 @@ impl Front {
         request: Request<Inflow>,
         caller: &Caller,
         gate: Option<Gate>,
-    ) -> Requests<Bytes> {
+    ) -> impl Stream<Item = Result<Bytes, Status>> + use<> {
         let (head, body) = request.into_parts();
         let messages = streams::encoded_requests(Meter::new(body, &self.rooms, &caller.holders));
-        let Some(gate) = gate else { return messages };
-        let check = self.checker(gate, caller, head.uri);
-        Box::pin(messages.and_then(move |message| ready(check(message))))
+        let check = gate.map(|gate| Box::new(self.checker(gate, caller, head.uri)));
+        messages.map(move |message| check.iter().try_fold(message?, |it, check| check(it)))
     }
 
     /// What passes the messages that `gate` allows.
@@ -407,7 +407,7 @@ impl Front {
             _ if gate.is_some() => {
                 let (head, body) = request.into_parts();
                 let messages = self.messages(Request::from_parts(head.clone(), body), caller, gate);
-                Request::from_parts(head, streams::body_of(messages))
+                Request::from_parts(head, streams::body_of(messages.boxed()))
             }
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),

@@ -28,19 +28,22 @@ pub(crate) struct Allowance {
 /// Bytes that count against a stream's allowance and the readers' share, until this is dropped.
 pub(crate) type Room = (OwnedSemaphorePermit, Charge);
 
-struct Held<R> {
-    answer: Bytes,
+struct Held<A, R> {
+    answer: A,
     _room: R,
 }
 
-impl<R> AsRef<[u8]> for Held<R> {
+impl<A: AsRef<[u8]>, R> AsRef<[u8]> for Held<A, R> {
     fn as_ref(&self) -> &[u8] {
-        &self.answer
+        self.answer.as_ref()
     }
 }
 
 /// Makes `answer` hold `room` until the connection lets go of its last byte.
-pub(crate) fn holding(answer: Bytes, room: impl Send + 'static) -> Bytes {
+pub(crate) fn holding(
+    answer: impl AsRef<[u8]> + Send + 'static,
+    room: impl Send + 'static,
+) -> Bytes {
     Bytes::from_owner(Held { answer, _room: room })
 }
 

@@ -22,10 +22,10 @@ use super::intake::Meter;
 /// A caller's messages. Waiting for the next can be cancelled without losing any.
 pub(crate) type Requests<T> = BoxStream<'static, Result<T, Status>>;
 
-pub(super) fn encoded_requests(meter: Meter) -> Requests<Bytes> {
-    Box::pin(stream::try_unfold(meter, |mut meter| async {
+pub(super) fn encoded_requests(meter: Meter) -> impl Stream<Item = Result<Bytes, Status>> {
+    stream::try_unfold(meter, |mut meter| async {
         Ok(meter.message().await?.map(|message| (message, meter)))
-    }))
+    })
 }
 
 /// The body that `messages` came in.
@@ -100,10 +100,14 @@ impl Framed {
         self.0.len() - PREFIX
     }
 
-    pub fn finish(mut self) -> Bytes {
+    pub fn finish(self) -> Bytes {
+        self.into_vec().into()
+    }
+
+    pub fn into_vec(mut self) -> Vec<u8> {
         let length = (self.len() as u32).to_be_bytes();
         self.0[1..PREFIX].copy_from_slice(&length);
-        self.0.into()
+        self.0
     }
 }
 

@@ -71,17 +71,23 @@ pub(crate) struct Aimer<'a> {
 }
 
 impl Deeds {
-    /// Those of a pooled `store`, at its latest root.
+    /// Those of a pooled `store`, at its latest root, if they are known.
+    pub fn current(&self, store: &Store, partition: u32) -> Option<Arc<View>> {
+        self.as_of(Site { partition, origin: store.info().into() }, last_change(store))
+    }
+
+    fn as_of(&self, site: Site, seq: u64) -> Option<Arc<View>> {
+        self.view.read().clone().filter(|view| view.survey.site == site && view.survey.seq >= seq)
+    }
+
+    /// The same, which it reads if it must.
     pub async fn refresh(&self, store: &Store, partition: u32) -> Result<Arc<View>, Status> {
-        let site = Site { partition, origin: store.info().into() };
-        let seq = store.head().seq.min(store.surveyed_changed());
-        let is_current = |view: &Arc<View>| view.survey.site == site && view.survey.seq >= seq;
-        let current = || self.view.read().clone().filter(is_current);
-        if let Some(view) = current() {
+        let (site, seq) = (Site { partition, origin: store.info().into() }, last_change(store));
+        if let Some(view) = self.as_of(site, seq) {
             return Ok(view);
         }
         let _building = self.building.lock().await;
-        if let Some(view) = current() {
+        if let Some(view) = self.as_of(site, seq) {
             return Ok(view);
         }
         let (scan, reader) = ([Read::Scan(Survey::scan())], store.clone());
@@ -292,6 +298,10 @@ impl Placer<'_> {
             && commit.id.as_ref().is_some_and(|id| id.born != Some(store.fence()))
             && self.1.may_be_on_old_disk()
     }
+}
+
+fn last_change(store: &Store) -> u64 {
+    store.head().seq.min(store.surveyed_changed())
 }
 
 fn not_here(group: &Group) -> String {

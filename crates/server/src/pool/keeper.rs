@@ -70,11 +70,15 @@ impl Service {
         standing.is_lone() || known.get().is_some()
     }
 
+    pub(crate) fn awaits_vouching(&self) -> bool {
+        !self.pooling.vouched.initialized() && self.has_led_alone()
+    }
+
     /// Holds a request back while this is a lone node whose deeds may be from an old disk. To answer
     /// `moved` would not do, since the same tenure may yet hold for the next commit.
     pub(crate) async fn await_vouching(&self) -> Result<(), Status> {
         let vouched = &self.pooling.vouched;
-        if vouched.initialized() || !self.has_led_alone() {
+        if !self.awaits_vouching() {
             return Ok(());
         }
         let why = "this lone node has started, and has yet to hear that none of its groups has moved away";

@@ -132,9 +132,10 @@ impl Service {
         self.scene().admit_reads(header)?;
         let replica = self.replica.clone();
         let passed = self.barriers.join(async move { replica.read_barrier().await }).await;
+        passed.map_err(|why| self.redirect(Status::unavailable(why)))?;
         // The store may have been replaced meanwhile.
-        let store = self.scene().after_barrier(header, &passed)?.clone();
-        self.with_deeds(store).await
+        let scene = self.scene();
+        self.with_deeds(scene.after_barrier(header)?.clone(), scene.partition()).await
     }
 
     /// As [`for_reads`](Self::for_reads), but with no barrier if the store is as current as the caller
@@ -145,10 +146,11 @@ impl Service {
         }
         let is_current = async {
             loop {
-                let current = self.scene().current(header, self.replica.staleness())?.cloned();
-                if let Some(store) = current {
-                    return self.with_deeds(store).await;
+                let scene = self.scene();
+                if let Some(store) = scene.current(header, self.replica.staleness())? {
+                    return self.with_deeds(store.clone(), scene.partition()).await;
                 }
+                drop(scene);
                 sleep(STALE_POLL).await;
             }
         };
@@ -165,21 +167,27 @@ impl Service {
 
     /// The store, if this node takes commits.
     pub(crate) async fn for_commits(&self, header: &pb::Header) -> Result<Store, Status> {
-        let store = self.scene().admit(header, &[Role::Leader])?.clone();
+        let scene = self.scene();
+        scene.admit(header, &[Role::Leader])?;
+        let (partition, (store, _)) = (scene.partition(), scene.store.expect("it was admitted"));
         if let Some(why) = self.replica.bar_to_commits() {
             return Err(Status::unavailable(why));
         }
         if !has_all_seen(&store, header) {
             // A new leader may be behind for a moment. After a barrier, it has no such excuse.
-            return self.for_reads(header).await;
+            return Box::pin(self.for_reads(header)).await;
         }
-        self.with_deeds(store).await
+        self.with_deeds(store, partition).await
     }
 
-    pub(super) async fn with_deeds(&self, store: Store) -> Result<Store, Status> {
+    pub(super) async fn with_deeds(&self, store: Store, partition: u32) -> Result<Store, Status> {
         if store.info().is_pooled() {
-            Box::pin(self.await_vouching()).await?;
-            Box::pin(self.deeds.refresh(&store, self.replica.standing().partition)).await?;
+            if self.awaits_vouching() {
+                Box::pin(self.await_vouching()).await?;
+            }
+            if self.deeds.current(&store, partition).is_none() {
+                Box::pin(self.deeds.refresh(&store, partition)).await?;
+            }
         }
         Ok(store)
     }
@@ -199,6 +207,10 @@ fn redirect(Standing { leader, addr, .. }: &Standing, mut status: Status) -> Sta
 }
 
 impl Scene {
+    pub fn partition(&self) -> u32 {
+        self.standing.partition
+    }
+
     /// The store that it gives to any request that it admits.
     pub fn store(&self) -> Option<&Store> {
         self.store.as_ref().map(|(store, _)| store)
@@ -247,13 +259,8 @@ impl Scene {
         Ok(is_current.then_some(store))
     }
 
-    /// The store for reads whose barrier had ended as `passed` before this scene.
-    pub fn after_barrier(
-        &self,
-        header: &pb::Header,
-        passed: &Result<(), String>,
-    ) -> Result<&Store, Status> {
-        passed.as_ref().map_err(|why| redirect(&self.standing, Status::unavailable(why)))?;
+    /// The store for reads whose barrier had passed before this scene.
+    pub fn after_barrier(&self, header: &pb::Header) -> Result<&Store, Status> {
         let store = self.admit(header, &SERVING)?;
         if !has_all_seen(store, header) {
             let (seq, seen) = (store.head().seq, header.seen_seq);

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shardroot_store::{Read, Store};
 use shardroot_wire::pb;
@@ -14,7 +14,7 @@ use tonic::Status;
 
 use super::Service;
 use super::queries::{Parsed, TOGETHER, decode_next};
-use super::read_batches::{Batch, Waited};
+use super::read_batches::Batch;
 use super::reads::found;
 use super::replies::{USUAL_REPLY, put_copy, put_reply, size_of_reply};
 use crate::net::Framed;
@@ -29,6 +29,9 @@ const QUICK: usize = 64;
 const QUICK_BESIDE_REPLICATION: usize = 4;
 /// Larger ones count for more.
 const USUAL_QUERY: usize = 96;
+/// After so long the thread's other work runs. With short turns, a full thread would take in new reads
+/// faster than it answered those that it has.
+const TURN: Duration = Duration::from_millis(2);
 
 /// Where a stream's queries are in a [`Handful`], unless they are too many for one.
 type Decoded = Result<Option<Range<usize>>, Status>;
@@ -44,24 +47,18 @@ struct Handful<'a> {
 }
 
 impl Service {
-    /// Answers `batches`, which have been cleared for `store`. Between handfuls the thread's other
-    /// work runs, so that a commit waits for no more than one.
-    pub(super) async fn answer_all(
-        self: &Arc<Self>,
-        store: Store,
-        mut batches: Vec<Batch>,
-        waited: Waited,
-    ) {
+    /// Answers `batches`, which have been cleared for `store`.
+    pub(super) async fn answer_all(self: &Arc<Self>, store: Store, mut batches: Vec<Batch>) {
         batches.sort_by_key(|it| Arc::as_ptr(&it.outlet));
         self.metrics.reads.inc_by(batches.iter().map(Batch::count).sum::<usize>() as u64);
-        let (mut batches, mut began) = (VecDeque::from(batches), waited.until);
-        loop {
-            self.answer_handful(&store, &mut batches, waited, began);
-            if batches.is_empty() {
-                return;
+        let (mut batches, passed) = (VecDeque::from(batches), Instant::now());
+        let mut turn_began = passed;
+        while !batches.is_empty() {
+            if turn_began.elapsed() >= TURN {
+                yield_now().await;
+                turn_began = Instant::now();
             }
-            yield_now().await;
-            began = Instant::now();
+            self.answer_handful(&store, &mut batches, passed, Instant::now());
         }
     }
 
@@ -70,7 +67,7 @@ impl Service {
         self: &Arc<Self>,
         store: &Store,
         batches: &mut VecDeque<Batch>,
-        waited: Waited,
+        passed: Instant,
         began: Instant,
     ) {
         let mut handful = Handful::new(store, self.deeds.aimer(store, None));
@@ -98,11 +95,11 @@ impl Service {
             };
             match left.is_empty() {
                 true => answered.extend(batches.drain(..count)),
-                false => self.hand_over(store, batches.drain(..count).collect(), left, waited),
+                false => self.hand_over(store, batches.drain(..count).collect(), left, passed),
             }
         }
         let now = Instant::now();
-        answered.iter().for_each(|batch| self.note_answered(batch, waited, began, now));
+        answered.iter().for_each(|batch| self.note_answered(batch, passed, began, now));
     }
 }
 

@@ -3,11 +3,12 @@
 //! Each is forwarded to the store, so its root is not returned by the callback. The reply has a
 //! [`Label`](crate::net::Label), and the connection returns the root once it has written that reply.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures_util::TryStreamExt;
+use futures_util::{Stream, TryStreamExt};
 use shardroot_groups::CATALOGUE;
 use shardroot_store::{
     Bytes, Cause, Charge, Commit, CommitError, Outcome, Passage, Recipient, Store, Unbound, Use,
@@ -24,7 +25,7 @@ use super::identities::{Reached, mark_identity, receipt_moves};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
-use crate::net::{Carried, Requests, Who};
+use crate::net::{Carried, Who};
 use crate::pool::Posted;
 use crate::runtimes::{Arrivals, seldom};
 use crate::shares::{Pass, Share, Usher};
@@ -174,13 +175,13 @@ impl Service {
     ///
     /// A commit that names its group's tenure asks about that tenure alone, so it is *refused* as moved
     /// whatever became of it elsewhere. The project's clients follow a group only on that answer.
-    pub fn commit_stream(
+    pub fn commit_stream<S: Stream<Item = Result<Bytes, Status>>>(
         self: &Arc<Self>,
-        batches: Requests<Bytes>,
+        batches: S,
         stream: Unbound,
         who: Who,
         share: Share,
-    ) -> (impl Future<Output = ()> + use<>, Replies) {
+    ) -> (impl Future<Output = ()> + use<S>, Replies) {
         let (outbox, replies) = Outbox::new(self.clone());
         let service = self.clone();
         let pump = async move {
@@ -204,14 +205,14 @@ impl Service {
     /// Submits a stream's commits in order. It pushes back by not reading.
     async fn pump(
         self: &Arc<Self>,
-        mut batches: Requests<Bytes>,
+        batches: impl Stream<Item = Result<Bytes, Status>>,
         unbound: Unbound,
         who: &Who,
         share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
-        let (mut unbound, mut bound) = (Some(unbound), None);
+        let (mut batches, mut unbound, mut bound) = (pin!(batches), Some(unbound), None);
         let (mut usher, mut arrivals, mut turn) =
             (Usher::new(share.clone()), Arrivals::default(), 0);
         while let Some(message) = batches.try_next().await? {

@@ -24,6 +24,7 @@ mod read_threads;
 mod reads;
 mod relay;
 mod replies;
+mod reply_queue;
 mod rpc;
 mod scan_stream;
 mod singles;
@@ -44,7 +45,6 @@ use tonic::service::{Routes, RoutesBuilder};
 use tonic_health::pb::health_server::HealthServer;
 
 use crate::monitor::Metrics;
-use crate::runtimes::seldom;
 use crate::shares::Shares;
 use crate::top::Top;
 use crate::{Peers, Replica};
@@ -148,47 +148,25 @@ impl Service {
     /// A response stream that `work` fills, until it ends, the caller leaves or the node stops.
     pub fn spawn_stream<T, F>(
         self: &Arc<Self>,
-        work: impl FnOnce(Arc<Self>, Sender<T>) -> F + 'static,
+        work: impl FnOnce(Arc<Self>, Sender<T>) -> F,
     ) -> ReceiverStream<Result<T, Status>>
     where
         T: Send + 'static,
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
-        let (pump, replies) = self.stream_of(2, work);
-        tokio::spawn(pump);
-        replies
-    }
-
-    /// The same, with room for so many `unsent` messages. The caller runs what fills it.
-    fn stream_of<T, F, W>(
-        self: &Arc<Self>,
-        unsent: usize,
-        work: W,
-    ) -> (impl Future<Output = ()> + use<T, F, W>, ReceiverStream<Result<T, Status>>)
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<(), Status>> + Send + 'static,
-        W: FnOnce(Arc<Self>, Sender<T>) -> F,
-    {
-        let (sender, receiver) = mpsc::channel(unsent);
+        let (sender, receiver) = mpsc::channel(2);
         let (work, stopping) = (work(self.clone(), sender.clone()), self.stopping.clone());
-        let pump = async move {
-            let cut_short = async {
-                tokio::select! {
-                    () = sender.closed() => Ok(()),
-                    () = stopping.cancelled() => Err(stopped()),
-                }
-            };
+        tokio::spawn(async move {
             let end = tokio::select! {
-                biased;
-                end = seldom(cut_short) => end,
                 end = work => end,
+                () = sender.closed() => Ok(()),
+                () = stopping.cancelled() => Err(stopped()),
             };
             if let Err(status) = end {
                 sender.send(Err(status)).await.ok();
             }
-        };
-        (pump, ReceiverStream::new(receiver))
+        });
+        ReceiverStream::new(receiver)
     }
 }
 

@@ -12,7 +12,7 @@ use shardroot_wire::read_stream::EncodedQueries;
 use tonic::Status;
 
 use super::Service;
-use super::read_batches::{Batch, Waited};
+use super::read_batches::Batch;
 use super::reads::parse;
 use super::replies::Outlet;
 use crate::monitor::Culprit;
@@ -33,7 +33,8 @@ pub(super) struct Cleared {
     pub store: Store,
     pub outlet: Arc<Outlet>,
     batches: Vec<Batch>,
-    waited: Waited,
+    /// When their barriers had passed.
+    passed: Instant,
     /// When they were handed over, and when a read thread first took any of the queries.
     at: Instant,
     pub taken: OnceLock<Instant>,
@@ -74,11 +75,11 @@ impl Cleared {
         service: &Arc<Service>,
         store: &Store,
         batches: Vec<Batch>,
-        waited: Waited,
+        passed: Instant,
     ) -> Arc<Self> {
         let (service, store, outlet) = (service.clone(), store.clone(), batches[0].outlet.clone());
         let (at, taken) = (Instant::now(), OnceLock::new());
-        Arc::new(Self { service, store, outlet, batches, waited, at, taken })
+        Arc::new(Self { service, store, outlet, batches, passed, at, taken })
     }
 
     /// Whether its queries waited long for a read thread.
@@ -91,7 +92,7 @@ impl Drop for Cleared {
     fn drop(&mut self) {
         let (taken, now) = (*self.taken.get().unwrap_or(&self.at), Instant::now());
         for batch in &self.batches {
-            self.service.note_answered(batch, self.waited, taken, now);
+            self.service.note_answered(batch, self.passed, taken, now);
         }
     }
 }
@@ -101,14 +102,14 @@ impl Service {
     pub(super) fn note_answered(
         &self,
         batch: &Batch,
-        waited: Waited,
+        passed: Instant,
         began: Instant,
         now: Instant,
     ) {
-        let (Waited { asked, until }, mut first) = (waited, pb::Query::default());
+        let (asked, mut first) = (batch.asked, pb::Query::default());
         self.metrics.read_seconds.observe(now - batch.since);
         let (took, first) =
-            ([asked - batch.since, until - asked, began - until, now - began], &mut first);
+            ([asked - batch.since, passed - asked, began - passed, now - began], &mut first);
         self.metrics.read_stages.note(took, || {
             batch.groups.first().map(|it| it.clone().next_into(first));
             let group = first.group.as_ref().map(|it| &it.name[..it.name.len().min(GROUP_BYTES)]);

@@ -12,20 +12,17 @@ use parking_lot::Mutex;
 use shardroot_store::{Bytes, Seq, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::{EncodedQueries, split_read_batch};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tonic::Status;
 
 use super::Service;
 use super::admit::{STALE_POLL, Scene};
-use super::replies::Outlet;
+use super::replies::{HELD_BYTES, Outlet};
 use crate::runtimes::{DESK_NUMBERS, desk_number};
 
-/// The most that a stream's unanswered batches may take, unless there is only one.
-pub(super) const HELD_BYTES: usize = 256 << 10;
 /// The most queries in a group.
 const GROUP_QUERIES: usize = 64;
-/// A thread that waits for this many barriers asks for no more than one in each tick.
+/// A thread that waits for this many barriers of its own asks for no more than one in each tick.
 const BARRIERS: usize = 8;
 
 /// From this many reads a second, a node that is also committing counts as busy.
@@ -40,17 +37,13 @@ pub(super) struct Batch {
     pub outlet: Arc<Outlet>,
     header: pb::Header,
     pub groups: Vec<EncodedQueries>,
+    /// When it came, and when its round asked for a barrier.
     pub since: Instant,
+    pub asked: Instant,
     /// See [`Service::staleness_for`].
     pub staleness: Option<Duration>,
-    _room: OwnedSemaphorePermit,
-}
-
-/// When a round asked for its barrier, and when some of its batches needed wait no longer.
-#[derive(Clone, Copy)]
-pub(super) struct Waited {
-    pub asked: Instant,
-    pub until: Instant,
+    /// What it has of [`Outlet::unanswered`].
+    room: usize,
 }
 
 /// One for each thread.
@@ -65,7 +58,9 @@ struct Padded(Mutex<Gatherer>);
 struct Gatherer {
     /// Those of the next round, whose task has been spawned if there are any.
     batches: Vec<Batch>,
-    /// The rounds that wait for their barriers.
+    /// The same for those whose barriers have passed.
+    passed: Vec<Batch>,
+    /// The rounds that wait for barriers of their own.
     waiting: usize,
     progress: Option<Progress>,
     /// Whether a round has ever waited less than a [`TICK`].
@@ -85,18 +80,21 @@ struct Progress {
 }
 
 impl Batch {
-    /// Waits until the stream has `room` for it.
-    pub async fn new(
-        (message, since): (Bytes, Instant),
-        outlet: &Arc<Outlet>,
-        room: &Arc<Semaphore>,
-    ) -> Result<Self, Status> {
+    /// Waits until the stream has room for it.
+    pub async fn new(message: Bytes, since: Instant, outlet: &Arc<Outlet>) -> Result<Self, Status> {
         let mut groups = Vec::with_capacity(1);
         let header = split_read_batch(&message, GROUP_QUERIES, &mut groups)?;
-        let bytes = (message.len() + size_of::<Self>()).min(HELD_BYTES);
-        let _room =
-            room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed");
-        Ok(Self { outlet: outlet.clone(), header, groups, since, staleness: None, _room })
+        let room = (message.len() + size_of::<Self>()).min(HELD_BYTES);
+        outlet.unanswered.acquire_many(room as u32).await.expect("it is never closed").forget();
+        Ok(Self {
+            outlet: outlet.clone(),
+            header,
+            groups,
+            since,
+            asked: since,
+            staleness: None,
+            room,
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -109,6 +107,12 @@ impl Batch {
 
     fn may_be_stale(&self) -> bool {
         self.header.max_stale_micros.is_some()
+    }
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.outlet.unanswered.add_permits(self.room);
     }
 }
 
@@ -138,17 +142,19 @@ impl Service {
             sleep(Duration::from_micros(1)).await;
         }
         let gatherer = &self.gatherers.0[desk].0;
-        let mut batches = {
-            let mut gatherer = gatherer.lock();
-            gatherer.waiting += 1;
-            let next = Vec::with_capacity(gatherer.batches.len().min(GROUP_QUERIES));
-            std::mem::replace(&mut gatherer.batches, next)
-        };
-        let (asked, mut scene) = (Instant::now(), self.scene());
+        let (mut batches, asked) = (take(&mut gatherer.lock().batches), Instant::now());
+        batches.iter_mut().for_each(|batch| batch.asked = asked);
+        let mut scene = self.scene();
         keep(&mut batches, |header| scene.admit_streamed_reads(header));
+        let may_join = may_join && !batches.iter().all(Batch::may_be_stale);
+        let joined = may_join.then(|| self.replica.coming_barrier()).flatten();
+        let own_barriers = usize::from(joined.is_none());
+        {
+            let mut gatherer = gatherer.lock();
+            gatherer.waiting += own_barriers;
+            gatherer.has_joined = joined.is_some();
+        }
         let barrier = async {
-            let joined = may_join.then(|| self.replica.coming_barrier()).flatten();
-            gatherer.lock().has_joined = joined.is_some();
             match joined {
                 Some(barrier) => barrier.await,
                 None => self.replica.read_barrier().await,
@@ -158,10 +164,7 @@ impl Service {
         let passed = loop {
             let has_stale = batches.iter().any(Batch::may_be_stale);
             if has_stale {
-                let current = self.take_current(&scene, &mut batches);
-                if let Some(store) = scene.store().filter(|_| !current.is_empty()) {
-                    tokio::spawn(self.clone().answer_cleared(store.clone(), current, asked));
-                }
+                self.answer_current(&scene, &mut batches);
             }
             if batches.is_empty() {
                 break Ok(());
@@ -174,44 +177,55 @@ impl Service {
                 () = look_again => scene = self.scene(),
             }
         };
-        {
-            let mut gatherer = gatherer.lock();
-            gatherer.waiting -= 1;
-            gatherer.is_near = gatherer.is_near || asked.elapsed() < TICK;
+        if let Err(why) = passed {
+            let failure = self.redirect(Status::unavailable(why));
+            keep(&mut batches, |_| Err(failure.clone()));
         }
-        if batches.is_empty() {
-            return;
+        let mut gatherer = gatherer.lock();
+        gatherer.waiting -= own_barriers;
+        gatherer.is_near = gatherer.is_near || asked.elapsed() < TICK;
+        if gatherer.passed.is_empty() && !batches.is_empty() {
+            // Several rounds mostly end together. A stream's reads in those get one reply.
+            tokio::spawn(self.clone().answer_passed(desk));
         }
+        gatherer.passed.append(&mut batches);
+    }
+
+    async fn answer_passed(self: Arc<Self>, desk: usize) {
+        let mut batches = take(&mut self.gatherers.0[desk].0.lock().passed);
         // The store may have been replaced meanwhile.
         let scene = self.scene();
-        keep(&mut batches, |header| scene.after_barrier(header, &passed).map(drop));
-        if let Some(store) = scene.store() {
-            self.clone().answer_cleared(store.clone(), batches, asked).await;
+        keep(&mut batches, |header| scene.after_barrier(header).map(drop));
+        if let Some(store) = scene.store().filter(|_| !batches.is_empty()) {
+            self.answer_cleared(store.clone(), scene.partition(), batches).await;
         }
     }
 
     /// Takes out those of `batches` for which the store of `scene` is current enough with no barrier.
-    fn take_current(&self, scene: &Scene, batches: &mut Vec<Batch>) -> Vec<Batch> {
+    fn answer_current(self: &Arc<Self>, scene: &Scene, batches: &mut Vec<Batch>) {
         let staleness = self.replica.staleness();
         let is_current =
             |batch: &mut Batch| matches!(scene.current(&batch.header, staleness), Ok(Some(_)));
-        batches.extract_if(.., is_current).collect()
+        let current = Vec::from_iter(batches.extract_if(.., is_current));
+        if let Some(store) = scene.store().filter(|_| !current.is_empty()) {
+            tokio::spawn(self.clone().answer_cleared(store.clone(), scene.partition(), current));
+        }
     }
 
     async fn answer_cleared(
         self: Arc<Self>,
         store: Store,
+        partition: u32,
         mut batches: Vec<Batch>,
-        asked: Instant,
     ) {
-        let store = match self.with_deeds(store).await {
+        let store = match self.with_deeds(store, partition).await {
             Ok(store) => store,
             Err(status) => return keep(&mut batches, |_| Err(status.clone())),
         };
         for batch in &mut batches {
             batch.staleness = self.staleness_for(&batch.header);
         }
-        self.answer_all(store, batches, Waited { asked, until: Instant::now() }).await;
+        self.answer_all(store, batches).await;
     }
 
     fn progress(&self, last: Option<Progress>, at: Instant) -> Progress {
@@ -227,6 +241,11 @@ impl Service {
         });
         Progress { at, reads, seq, is_busy }
     }
+}
+
+/// Leaves room for about as many.
+fn take(batches: &mut Vec<Batch>) -> Vec<Batch> {
+    std::mem::replace(batches, Vec::with_capacity(batches.len().min(GROUP_QUERIES)))
 }
 
 /// Keeps the `batches` that pass `check`, and ends the streams of the others.

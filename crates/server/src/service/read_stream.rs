@@ -3,33 +3,31 @@
 //! rare one that those cannot answer gets a task of its own.
 
 use std::hash::{BuildHasher, Hash};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures_util::TryStreamExt;
+use futures_util::{Stream, TryStreamExt};
 use shardroot_store::{Bytes, Read, Reads, Scan, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::EncodedQueries;
-use tokio::sync::Semaphore;
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use super::Service;
 use super::answerer::{Job, Share};
 use super::queries::{Cleared, Queries, Query};
-use super::read_batches::{Batch, HELD_BYTES, Waited};
+use super::read_batches::Batch;
 use super::read_line::Origin;
 use super::read_threads::SHARE_QUERIES;
 use super::relay::is_damage;
 use super::replies::{Outlet, lone_reply, size_of_reply};
+use super::reply_queue::{Queued, ReplyQueue};
+use super::{Service, stopped};
+use crate::net::Who;
 use crate::net::outflow::SMALL_ANSWER;
-use crate::net::{Requests, Who};
-use crate::runtimes::Arrivals;
+use crate::runtimes::{Arrivals, seldom};
 
 /// About what a query's task takes, besides its reads.
 const COLD_OVERHEAD: usize = 2 << 10;
-/// The messages that may wait for the connection. The stream's allowance limits their bytes.
-const UNSENT_MESSAGES: usize = 64;
 
 /// How a query's own task begins.
 #[derive(Clone, Copy)]
@@ -49,22 +47,39 @@ impl Service {
     }
 
     /// What reads `messages`, which the caller must run, and their replies.
-    pub fn read_stream(
+    pub fn read_stream<S: Stream<Item = Result<Bytes, Status>>>(
         self: &Arc<Self>,
-        mut messages: Requests<Bytes>,
+        messages: S,
         origin: Origin,
         who: Who,
-    ) -> (impl Future<Output = ()> + use<>, ReceiverStream<Result<Bytes, Status>>) {
-        self.stream_of(UNSENT_MESSAGES, async move |service, sender| {
-            let outlet = Arc::new(Outlet::new(sender, origin, who));
-            let (room, mut arrivals) = (Arc::new(Semaphore::new(HELD_BYTES)), Arrivals::default());
-            while let Some(message) = messages.try_next().await? {
-                let now = Instant::now();
-                arrivals.note(now);
-                service.gather(Batch::new((message, now), &outlet, &room).await?);
-            }
-            Ok(())
-        })
+    ) -> (impl Future<Output = ()> + use<S>, Queued) {
+        let (service, (queue, replies)) = (self.clone(), ReplyQueue::new());
+        let outlet = Arc::new(Outlet::new(queue, origin, who));
+        let pump = async move {
+            let cut_short = async {
+                service
+                    .stopping
+                    .run_until_cancelled(outlet.sender.closed())
+                    .await
+                    .ok_or_else(stopped)
+            };
+            let gather_all = async {
+                let (mut messages, mut arrivals) = (pin!(messages), Arrivals::default());
+                while let Some(message) = messages.try_next().await? {
+                    let now = Instant::now();
+                    arrivals.note(now);
+                    service.gather(Batch::new(message, now, &outlet).await?);
+                }
+                Ok(())
+            };
+            let end = tokio::select! {
+                biased;
+                end = seldom(cut_short) => end,
+                end = gather_all => end,
+            };
+            end.unwrap_or_else(|status| outlet.fail(status));
+        };
+        (pump, replies)
     }
 
     /// Gives the read threads what is `left` of one stream's `batches`. Long ones are spread over
@@ -74,9 +89,9 @@ impl Service {
         store: &Store,
         batches: Vec<Batch>,
         left: Vec<EncodedQueries>,
-        waited: Waited,
+        passed: Instant,
     ) {
-        let (cleared, mut groups) = (Cleared::new(self, store, batches, waited), left.into_iter());
+        let (cleared, mut groups) = (Cleared::new(self, store, batches, passed), left.into_iter());
         while groups.len() > 0 {
             let (mut share, mut taken) = (Vec::new(), 0);
             while taken < SHARE_QUERIES

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use futures_util::FutureExt;
-use shardroot_store::{Bytes, Memory, Read, Reads, Store};
+use shardroot_store::{Memory, Read, Reads, Store};
 use shardroot_wire::read_stream::{
     put_failure, put_page_reply, put_reached, put_response, put_swamped, put_value_reply,
     response_len, start_reply,
@@ -13,14 +13,16 @@ use shardroot_wire::read_stream::{
 use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
 
-use super::Sender;
 use super::admit::reached;
 use super::queries::{Cleared, Query};
 use super::read_line::Origin;
 use super::read_stream::Later;
+use super::reply_queue::ReplyQueue;
 use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, holding};
 use crate::net::{Framed, Who};
 
+/// The most that a stream's unanswered batches may take, unless there is only one.
+pub(super) const HELD_BYTES: usize = 256 << 10;
 /// The shares of a stream that may be with the read threads. With only one for each, a stream could
 /// go no faster than its thread gets a core to hand over the next.
 const SHARES: usize = 24;
@@ -40,9 +42,10 @@ const REPLY_OVERHEAD: usize = 55;
 
 /// Where a stream's replies go, and what those on their way may hold.
 pub(super) struct Outlet {
-    pub sender: Sender<Bytes>,
+    pub sender: ReplyQueue,
     pub origin: Origin,
     pub who: Who,
+    pub unanswered: Semaphore,
     pub unread: Allowance,
     pub backlog: Allowance,
     pub turns: Arc<Semaphore>,
@@ -184,12 +187,12 @@ impl Message {
 }
 
 impl Outlet {
-    pub fn new(sender: Sender<Bytes>, origin: Origin, who: Who) -> Self {
+    pub fn new(sender: ReplyQueue, origin: Origin, who: Who) -> Self {
         let (unread, backlog) = (Allowance::new(UNREAD_PER_STREAM), Allowance::new(COLD_BACKLOG));
         let (cold_turns, holdups, eased) =
             (Semaphore::new(COLD_PER_STREAM), 0.into(), Notify::new());
-        let turns = Arc::new(Semaphore::new(SHARES));
-        Self { sender, origin, who, unread, backlog, turns, cold_turns, holdups, eased }
+        let (turns, unanswered) = (Arc::new(Semaphore::new(SHARES)), Semaphore::new(HELD_BYTES));
+        Self { sender, origin, who, unanswered, unread, backlog, turns, cold_turns, holdups, eased }
     }
 
     /// Does `work` here, unless it must wait. Then it [holds the stream up](Self::hold_up).
@@ -225,9 +228,8 @@ impl Outlet {
     }
 
     /// Ends the stream.
-    pub fn fail(self: &Arc<Self>, status: Status) {
-        let sender = self.sender.clone();
-        self.soon(async move { drop(sender.send(Err(status)).await) });
+    pub fn fail(&self, status: Status) {
+        self.sender.end(Err(status));
     }
 
     /// Sends any `replies`, which are small and came from `store`, as one message.
@@ -236,14 +238,15 @@ impl Outlet {
             return;
         }
         put_reached(replies.buffer(), &reached(store));
-        if let Ok(place) = self.sender.try_reserve()
-            && let Some(room) =
-                self.unread.try_take_small(store.memory(), replies.buffer().capacity())
-        {
-            return place.send(Ok(holding(replies.finish(), room)));
+        let Some(room) = self.unread.try_take_small(store.memory(), replies.buffer().capacity())
+        else {
+            let (outlet, memory) = (self.clone(), store.memory().clone());
+            return self.soon(async move { outlet.send_small(&memory, replies).await });
+        };
+        if let Err(message) = self.sender.try_send(holding(replies.into_vec(), room)) {
+            let outlet = self.clone();
+            self.hold_up(async move { outlet.sender.send(message).await });
         }
-        let (outlet, memory) = (self.clone(), store.memory().clone());
-        self.soon(async move { outlet.send_small(&memory, replies).await });
     }
 
     pub async fn send_small(&self, memory: &Memory, mut replies: Framed) {
@@ -253,6 +256,6 @@ impl Outlet {
 
     /// Sends `replies` as one message, which holds `room` until the caller has it.
     pub async fn send(&self, replies: Framed, room: Room) {
-        self.sender.send(Ok(holding(replies.finish(), room))).await.ok();
+        self.sender.send(holding(replies.into_vec(), room)).await;
     }
 }

@@ -172,3 +172,18 @@ async fn each_query_is_answered_once_whichever_thread_takes_it() {
         assert!(tags.into_iter().eq(0..*count) && caller.waits());
     }
 }
+
+#[tokio::test]
+async fn rounds_that_end_together_give_a_stream_one_reply() {
+    let mut rig = Rig::new();
+    let (mut caller, mut barriers) = (rig.call(<_>::default()), vec![rig.barrier().await]);
+    for tag in 1..4 {
+        caller.send(<_>::default(), [(tag, get())]);
+        barriers.push(rig.barrier().await);
+    }
+    let last = barriers.pop().unwrap();
+    barriers.into_iter().for_each(|it| it.send(Ok(())).unwrap());
+    assert_eq!(caller.next().await, Ok(vec![0, 1, 2]));
+    last.send(Ok(())).unwrap();
+    assert_eq!(caller.next().await, Ok(vec![3]));
+}
