@@ -1,4 +1,6 @@
 //! When one stream looks for a rival, and when it is left.
+//!
+//! An idle stream stays open and has no timer. It ends when its [connection](crate::connections) is let go.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use crate::pace::SUSPECT_AFTER;
 use crate::route::{Node, Route};
 use crate::search::Want;
 
-/// An idle stream is closed after this long, and one to a second-choice replica is moved.
+/// A stream to a second-choice replica is moved after this long.
 const LEASE: Duration = Duration::from_secs(5);
 /// After this long it looks for the nearest copy again, which may have been away.
 const NEAREST_LEASE: Duration = Duration::from_secs(60);
@@ -42,7 +44,6 @@ pub(super) struct Watch<'a> {
     compared: Instant,
     /// Only a stream that may have a better node has one.
     lease: Option<Pin<Box<Sleep>>>,
-    rest: Pin<Box<Sleep>>,
     usage: Arc<Usage>,
     let_go: Pin<Box<WaitForCancellationFutureOwned>>,
     /// The search for a node that has succeeded this one, while it is silent.
@@ -73,7 +74,6 @@ impl<'a> Watch<'a> {
             is_outdated: false,
             compared: now,
             lease: lease.map(|it| Box::pin(sleep(it))),
-            rest: Box::pin(sleep(LEASE)),
             let_go: Box::pin(usage.over.clone().cancelled_owned()),
             usage,
             rival: None,
@@ -83,13 +83,6 @@ impl<'a> Watch<'a> {
     pub fn poll_alarm(&mut self, cx: &mut Context) -> Poll<Alarm> {
         if let Some(Poll::Ready(found)) = self.rival.as_mut().map(|it| it.as_mut().poll(cx)) {
             return Poll::Ready(Alarm::Rival(found.map(Box::new)));
-        }
-        while self.rest.as_mut().poll(cx).is_ready() {
-            let end = if self.idle { self.heard } else { Instant::now() } + LEASE;
-            if end <= Instant::now() {
-                return Poll::Ready(Alarm::LeaseEnded);
-            }
-            self.rest.as_mut().reset(end);
         }
         let has_ended = self.lease.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready())
             || self.idle && self.let_go.as_mut().poll(cx).is_ready();

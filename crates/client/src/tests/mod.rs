@@ -117,3 +117,36 @@ async fn a_client_outlives_its_one_node_from_its_first_answer() {
     model.make(0..=0, Health::Dead).await;
     commit(&client, 1).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_after_a_pause_needs_no_dial_no_stream_and_no_question() {
+    let model = Model::start(60, 3).await;
+    let client = model.client(&[0]);
+    let round = async || {
+        for partition in 0..60 {
+            commit(&client, partition).await.unwrap();
+            sleep(SECOND).await;
+        }
+        let sum = |of: fn(&Counts) -> usize| model.counts().iter().map(of).sum::<usize>();
+        [sum(|it| it.dials + it.streams), sum(|it| it.locates)]
+    };
+    let (first, second) = (round().await, round().await);
+    assert_eq!(second[0], first[0]);
+    assert!(second[1] - first[1] <= 4 * 3, "each that it follows is polled in 20 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_that_was_dropped_while_idle_is_replaced_before_a_ping_could_fail() {
+    let model = Model::start(160, 1).await;
+    let client = model.client(&[0]);
+    for partition in (1..6).chain([5; 30]) {
+        commit(&client, partition).await.unwrap();
+        sleep(SECOND).await;
+    }
+    model.set(1, |it| it.dropped = it.counts.dials);
+    sleep(10 * MS).await;
+    let (before, outcome) = (model.counts()[1], commit(&client, 1));
+    sleep(2 * SECOND).await;
+    assert_eq!(model.counts()[1].streams, before.streams + 1);
+    outcome.await.unwrap();
+}
