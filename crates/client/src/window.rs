@@ -278,6 +278,11 @@ impl<T> Window<T> {
         while self.sent.pop_front_if(|index| *index < self.first_index).is_some() {
             self.first_position += 1;
         }
+        if self.slots.is_empty() {
+            // Lone requests then use one place, and do not go round all that a burst once needed.
+            self.slots.clear();
+            self.sent.clear();
+        }
         Some(slot)
     }
 }

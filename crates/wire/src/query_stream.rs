@@ -11,6 +11,8 @@ use crate::{pb, repeated};
 /// The field numbers of `ReadBatch.queries` and `Query.tag`.
 const QUERIES: u32 = 2;
 const TAG: u32 = 1;
+/// Enough for a header and a lone query.
+const USUAL_BYTES: usize = 256;
 
 /// A [`pb::Query`] with no tag. Clones are cheap.
 #[derive(Clone)]
@@ -43,7 +45,9 @@ impl EncodedQuery {
 impl QueryBatch {
     /// One with no queries.
     pub fn new(header: Option<pb::Header>) -> Self {
-        Self(pb::ReadBatch { header, queries: Vec::new() }.encode_to_vec(), 0)
+        let mut bytes = Vec::with_capacity(USUAL_BYTES);
+        pb::ReadBatch { header, queries: Vec::new() }.encode(&mut bytes).expect("a list grows");
+        Self(bytes, 0)
     }
 
     /// Adds a query.

@@ -319,6 +319,8 @@ impl Router {
                 }
             });
         }
+        // The next starts at the front again, which is in the processor's cache.
+        state.routes.out.clear();
         state.clients = Some(clients);
     }
 

@@ -29,6 +29,9 @@ const BATCH_COST: usize = 256 << 10;
 /// With fewer requests in flight, each is sent at once.
 const BUSY: usize = 8;
 
+#[cfg(test)]
+thread_local!(pub(crate) static TICKS: std::cell::Cell<u128> = const { std::cell::Cell::new(0) });
+
 /// Why a stream was left.
 pub(super) enum Left {
     /// Its lease ran out, or there is nothing more to do.
@@ -199,6 +202,8 @@ impl<T: Traffic> Stream<'_, T> {
 
     /// Ends the waits that have run out of time, hedges late ones, and sets the next tick.
     fn check_on_late(&mut self) -> ControlFlow<Left> {
+        #[cfg(test)]
+        TICKS.set(TICKS.get() + 1);
         let has_expired = self.pump.expire(self.route);
         if self.pump.should_leave(has_expired, self.watch.silence()) {
             return Break(Left::Freely);

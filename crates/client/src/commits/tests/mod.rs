@@ -6,6 +6,7 @@ use tokio::time::Instant;
 
 use super::*;
 use crate::fleet::Fleet;
+use crate::lane::{TICK, TICKS};
 
 fn slot(commit: Commit) -> Slot<Request> {
     let request = Request {
@@ -120,4 +121,19 @@ async fn a_keyed_try_that_is_too_old_is_not_sent() {
         batch.commits[0].decode().ops.len()
     };
     assert_eq!([Duration::MAX, Duration::ZERO].map(operations_sent), [1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lane_ticks_only_for_as_long_as_a_request_waits() {
+    let (_world, addr) = world::World::start(1).await;
+    let client = crate::Client::new([addr], <_>::default()).unwrap();
+    client.commit(Commit::new()).await.unwrap();
+    for _ in 0..30 {
+        let (before, began) = (TICKS.get(), Instant::now());
+        client.commit(Commit::new()).await.unwrap();
+        let due = began.elapsed().as_millis() / TICK.as_millis();
+        tokio::time::sleep(10 * TICK).await;
+        let ticks = TICKS.get() - before;
+        assert!(ticks <= due && due <= ticks + 1, "{ticks} for {due}");
+    }
 }
