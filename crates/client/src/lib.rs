@@ -94,7 +94,7 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// How long a request may take, over all of its retries.
     pub timeout: Duration,
-    /// Spreads reads over the followers, and the leader if both are slow. They stay linearizable.
+    /// Spreads reads over the followers, and the leader if both are slow or one is away. They stay linearizable.
     /// A read that one replica is slow to answer goes to a second as well.
     // Takes reading off the leader, which sets a partition's rate. The gain over reading from the
     // leader alone was not measured; over spreading reads on all three, the leader's CPU fell from

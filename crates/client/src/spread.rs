@@ -4,7 +4,7 @@
 //! leader is left to commit. One that is slow or absent, or has a backlog, loses its shards to the
 //! other for as long as that lasts. A shard so hot that it unbalances the two is read from both.
 //!
-//! The leader helps only while both are far slower, and not if reads themselves have made them so.
+//! The leader helps only while both are far slower or one is away, and not if reads themselves have made them so.
 //! Those reads would slow its commits, and with them the followers, so they wait or are shed.
 //!
 //! A thousand clients that each have a read or two under way see a node slow down at the same moment,
@@ -41,6 +41,8 @@ const TIME_EVERY: usize = 17;
 const PROBE_EVERY: usize = TIME_EVERY * TIME_EVERY;
 /// A slow one is also tried once it has had nothing to answer for so many times its wait, or so long.
 const REST: (u32, Duration) = (4, Duration::from_millis(500));
+/// The leader rests this many times as long, since commits wait behind its reads.
+const LEADERS_REST: u64 = 4;
 
 /// The balance between the followers is that of about so many reads.
 const MEMORY: i32 = 256;
@@ -126,11 +128,18 @@ impl Spread {
         let least = open.clone().map(|at| backlogs[at]).min().unwrap_or(0);
         let chosen = open.into_iter().find(|&at| backlogs[at] <= 2 * least + BACKLOG_SLACK);
         let chosen = chosen.unwrap_or(choices[0]);
-        let may_relieve =
-            may_need_leader && backlogs[chosen] > 0 && backlogs.get(leader) == Some(&0);
-        let is_prompt = || self.heard.lock().is_prompt(waits[leader]);
-        if may_relieve && (is_open(&leader) && is_prompt() || has_rested(leader) && !is_prompt()) {
-            return (leader, true);
+        // One follower cannot do the work of two, so then the leader helps before that one is slow.
+        let is_short = (0..REPLICAS).any(|at| at != leader && absent[at]);
+        let is_alone = |at: usize| is_short && !self.is_swamped(at);
+        let is_idle = backlogs.get(leader) == Some(&0) && backlogs[chosen] > 0;
+        if is_idle && (may_need_leader || best.is_some_and(is_alone)) {
+            let is_quicker = is_open(&leader) || is_short && wait(leader) <= wait(chosen);
+            let heard = self.heard.lock();
+            if is_quicker && heard.is_prompt(waits[leader])
+                || heard.has_rested(leader, LEADERS_REST * waits[leader], Instant::now())
+            {
+                return (leader, true);
+            }
         }
         (chosen, backlogs[chosen] < FEW || count.is_multiple_of(TIME_EVERY))
     }

@@ -124,3 +124,12 @@ async fn a_stall_of_all_nodes_adds_few_reads_and_leaves_none_at_the_leader() {
     assert!(seconds.iter().map(|it| it.hedges).sum::<usize>() < 2500, "{seconds:?}");
     assert!(seconds[2].taken[LEADER] == 0 && seconds[2].taken[1] > 450 * OFFERED, "{seconds:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_leader_shares_a_crowds_reads_with_its_only_follower_before_they_are_slow() {
+    for capacity in [[10, 0, 20], [7, 0, 22], [3, 0, 28]] {
+        let seconds = run([false, true, false], |_| capacity).await;
+        let is_short = |it: &Second| it.longest[LEADER] < 15 && it.longest[2] < 15;
+        assert!(seconds[1..].iter().all(is_short), "{seconds:?}");
+    }
+}
