@@ -109,7 +109,8 @@ def test_the_journal_calls_no_open_bug_fixed_and_no_other_open():
 
 def test_each_open_bug_has_a_test_that_exists():
     assert all(BUGS["open"].values())
-    assert {*BUGS["races"], *BUGS["own_cores"]} <= set(OPEN)
+    assert set(BUGS["races"]) <= set(OPEN)
+    assert set(BUGS["own_cores"]) <= {*OPEN, *BUGS["fixed"]}
     assert set(BUGS["fixed"]) <= set(SCRIPTS) - set(OPEN)
     for test in (it for it in OPEN if it.split()[0] not in SCRIPTS):
         file, name = test.split("::")
