@@ -17,6 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 use shardroot_store::disk::HELPER_NAME;
 use shardroot_store::env::{allow_low_priority, cores};
 
+use crate::runtimes::has_crowd;
 use machine::{CoreTimes, Quotas, allowed, core_times};
 
 /// The kernel counts a core's time in hundredths of a second.
@@ -64,7 +65,7 @@ fn watch() {
             .filter(|_| allowed.count() as usize <= cores())
             .filter(|_| Quotas::find().usable(&allowed) >= allowed.count().into())
             .and_then(|(before, after)| Spell::between(before, after, &allowed, own, span));
-        let verdict = judge.after(spell.as_ref());
+        let verdict = judge.after(spell.as_ref(), has_crowd());
         allow_low_priority(verdict.lowers);
         has_confined |= verdict.is_apart;
         // New threads inherit their cores, so this goes on after all have been let go.
@@ -139,7 +140,9 @@ struct Judge {
 
 impl Judge {
     /// With no `spell`, the node is not busy, or its cores cannot be judged.
-    fn after(&mut self, spell: Option<&Spell>) -> Verdict {
+    ///
+    /// A crowd's sockets take most of the node's time, so each trial on one core would leave a backlog.
+    fn after(&mut self, spell: Option<&Spell>, has_crowd: bool) -> Verdict {
         self.wait = self.wait.saturating_sub(1);
         let was_apart = std::mem::take(&mut self.is_apart);
         let Some(Spell { others, idle, spare }) = spell else { return Verdict::default() };
@@ -153,7 +156,7 @@ impl Judge {
         }
         // On four cores, no division that was tried gained anything.
         let has_room = matches!(spare[..], [one, other] if one + other >= 2.0 * SPARE);
-        self.is_apart = is_alone && has_room && self.wait == 0;
+        self.is_apart = is_alone && has_room && !has_crowd && self.wait == 0;
         Verdict { lowers: is_alone && *idle >= SPARE * count, is_apart: self.is_apart }
     }
 }
@@ -198,11 +201,11 @@ mod tests {
     fn a_neighbour_a_quota_or_full_cores_end_both_measures() {
         for harm in [Some(spell(0.6, &[0.1, 0.1])), Some(spell(0.0, &[0.0, 0.0])), None] {
             let mut judge = Judge::default();
-            assert_eq!(judge.after(Some(&spell(0.1, &[0.2, 0.3]))), BOTH);
-            assert_eq!(judge.after(harm.as_ref()), NEITHER);
+            assert_eq!(judge.after(Some(&spell(0.1, &[0.2, 0.3])), false), BOTH);
+            assert_eq!(judge.after(harm.as_ref(), false), NEITHER);
         }
-        for cores in [1, 4] {
-            let verdict = Judge::default().after(Some(&spell(0.0, &vec![0.3; cores])));
+        for (cores, has_crowd) in [(1, false), (4, false), (2, true)] {
+            let verdict = Judge::default().after(Some(&spell(0.0, &vec![0.3; cores])), has_crowd);
             assert_eq!(verdict, Verdict { is_apart: false, ..BOTH });
         }
     }
@@ -212,7 +215,7 @@ mod tests {
         let (mut judge, mut is_apart, mut confined) = (Judge::default(), false, 0);
         for _ in 0..1000 {
             let idle = if is_apart { [0.8, 0.0] } else { [0.3, 0.3] };
-            is_apart = judge.after(Some(&spell(0.0, &idle))).is_apart;
+            is_apart = judge.after(Some(&spell(0.0, &idle)), false).is_apart;
             confined += u32::from(is_apart);
         }
         assert!((5..20).contains(&confined), "{confined}");

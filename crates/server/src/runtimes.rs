@@ -19,7 +19,7 @@ use shardroot_store::env::{Urgency, cores};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub(crate) use pace::Arrivals;
+pub(crate) use pace::{Arrivals, has_crowd};
 use wakes::Bell;
 pub(crate) use wakes::{Sleeper, seldom};
 

@@ -8,6 +8,7 @@
 //! they ask again would lose more to a turn than the node gains.
 
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,8 @@ const LULL: Duration = Duration::from_millis(3);
 /// So many of those in a spell make a crowd, and half as many keep it one.
 const CROWD: u32 = 80;
 const SPELL: Duration = Duration::from_millis(20);
+
+static CROWDED_DESKS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local!(static PACE: RefCell<Pace> = RefCell::new(Pace::new(Instant::now())));
 
@@ -42,11 +45,22 @@ impl Arrivals {
     }
 }
 
+/// Whether any desk had a crowd when it last woke.
+pub(crate) fn has_crowd() -> bool {
+    CROWDED_DESKS.load(Relaxed) > 0
+}
+
 pub(super) fn begin_turn() {
     // Threads that are prompt take a core from one that is not. Those of commits must, from a crowd's.
     match PACE.with_borrow_mut(|pace| pace.begin(Instant::now())) {
-        Some(true) => Urgency::Usual.apply(),
-        Some(false) => Urgency::Prompt.apply(),
+        Some(true) => {
+            CROWDED_DESKS.fetch_add(1, Relaxed);
+            Urgency::Usual.apply();
+        }
+        Some(false) => {
+            CROWDED_DESKS.fetch_sub(1, Relaxed);
+            Urgency::Prompt.apply();
+        }
         None => {}
     }
 }
