@@ -22,7 +22,6 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Either, FutureExt, TryFutureExt, ready};
@@ -36,7 +35,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
-use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tonic::{Status, body::Body, service::Routes};
@@ -203,7 +201,7 @@ impl Front {
         if greeting.asks_for_direct_calls() {
             return Box::pin(self.converse_directly(stream, greeting, caller)).await;
         }
-        Box::pin(self.serve_http2(&mut stream, greeting, &caller, &Heard::default(), None)).await?;
+        Box::pin(self.serve_http2(&mut stream, greeting, &caller, None)).await?;
         // Closing with bytes unread would reset the connection, and a caller that is still sending
         // would lose its last answers. So read on until it closes, or the node cuts it.
         if self.service.stopping.is_cancelled() {
@@ -219,16 +217,14 @@ impl Front {
         greeting: Greeting,
         caller: Caller,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
-        let (front, shared) = (self.clone(), Arc::new((caller, Heard::default())));
-        let (caller, heard) = &*shared;
-        let (listener, server) = (shared.clone(), shared.clone());
-        let stream = InspectReader::new(stream, move |_| listener.1.anything.store(true, Relaxed));
+        let caller = Arc::new(caller);
+        let (front, terms) = (self.clone(), caller.clone());
         let (connection, http2) =
             Connection::to_client(stream, caller.windows(&greeting, self.service.memory));
-        let driver = connection
-            .drive(move |opened| direct::serve(opened, |it| front.dispatch(it, &server.0)));
+        let driver =
+            connection.drive(move |opened| direct::serve(opened, |it| front.dispatch(it, &terms)));
         let driver = AbortOnDropHandle::new(tokio::spawn(Awake::during(driver)));
-        self.serve_http2(http2, greeting, caller, heard, Some(&connection)).await?;
+        self.serve_http2(http2, greeting, &caller, Some(&connection)).await?;
         // Direct calls still give their last answers.
         if self.service.stopping.is_cancelled() {
             driver.await??;
@@ -241,18 +237,17 @@ impl Front {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         greeting: Greeting,
         caller: &Caller,
-        heard: &Heard,
         direct: Option<&Connection>,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
-        let (settings, outgoing) =
-            (caller.settings(&greeting, self.service.memory), Outgoing::default());
-        let tracked = outgoing.track(greeting.put_back(stream, heard));
+        let (settings, heard) = (caller.settings(&greeting, self.service.memory), Heard::default());
+        let outgoing = Outgoing::default();
+        let tracked = outgoing.track(greeting.put_back(stream, &heard));
         let dispatch = |request| {
             let outgoing = outgoing.clone();
             self.dispatch(request, caller).map_ok(|response| outgoing.follow(response))
         };
         let connection = settings.handshake(tracked).await?;
-        http2::serve(connection, heard, direct, self.service.stopping.cancelled(), dispatch).await
+        http2::serve(connection, &heard, direct, self.service.stopping.cancelled(), dispatch).await
     }
 
     fn dispatch(

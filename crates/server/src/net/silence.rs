@@ -51,7 +51,10 @@ impl Awake {
 
 /// Completes if the caller falls silent.
 pub(super) async fn silence(mut pings: PingPong, heard: &Heard, direct: Option<&Connection>) {
-    let is_silent = || !heard.anything.swap(false, Relaxed);
+    let is_silent = || match direct {
+        Some(connection) => !connection.has_heard(),
+        None => !heard.anything.swap(false, Relaxed),
+    };
     let mut periods = 0;
     loop {
         sleep(PING_PERIOD).await;

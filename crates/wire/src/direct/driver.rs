@@ -17,8 +17,6 @@ use super::{Connection, Opened, State, frames, http2};
 const READ_BYTES: usize = 64 << 10;
 /// After so many bytes it lets the thread's other work run.
 const TURN_BYTES: usize = 4 * READ_BYTES;
-/// A side that asks for so many bytes of pongs and resets, and does not read them, is not read either.
-const BACKLOG: usize = 16 << 10;
 
 /// Fails the connection if its driver is dropped.
 struct Driving(Connection);
@@ -94,11 +92,11 @@ impl State {
     fn read(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let (mut buffer, mut total) = ([MaybeUninit::uninit(); READ_BYTES], 0);
         while total < TURN_BYTES {
-            if self.writer.backlog() >= BACKLOG {
+            if self.writer.is_behind() {
                 self.write();
             }
-            // A full socket wakes the driver, and so does HTTP/2 when it has read.
-            if self.writer.backlog() >= BACKLOG || self.http2.is_behind(READ_BYTES / 4) {
+            // Each wakes the driver when it has caught up.
+            if self.writer.is_behind() || self.http2.is_behind(READ_BYTES / 4) {
                 return Ok(false);
             }
             let mut read = ReadBuf::uninit(&mut buffer);

@@ -139,6 +139,11 @@ impl Connection {
         state.is_usable() && state.reader.has_begun
     }
 
+    /// Whether anything has come since this was last asked.
+    pub fn has_heard(&self) -> bool {
+        std::mem::take(&mut self.0.lock().reader.has_heard)
+    }
+
     /// Whether no gRPC call is open, and nothing waits to be sent.
     pub fn is_at_rest(&self) -> bool {
         let state = self.0.lock();

@@ -19,12 +19,15 @@ pub struct Reader {
     partial: Vec<u8>,
     /// A whole frame has come, so a node has had its one chance to agree.
     pub has_begun: bool,
+    /// Something has come since this was last cleared.
+    pub has_heard: bool,
     /// The calls that the driver has yet to hand over.
     pub opened: Vec<(u32, String, HeaderMap)>,
 }
 
 impl State {
     pub(super) fn receive(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        self.reader.has_heard = true;
         self.pulse.iter_mut().for_each(|pulse| pulse.note_heard(self.theirs.is_some()));
         while let Some(piece) = self.reader.cursor.next(&mut bytes) {
             let is_hello = piece.header.kind == frames::HELLO && !self.reader.has_begun;

@@ -245,6 +245,24 @@ async fn a_grpc_call_is_not_pinged_while_it_rests() {
     assert_eq!(asked.elapsed(), PING_AFTER + PING_TIMEOUT);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_client_that_reads_no_pongs_is_read_again_once_it_does() {
+    let (client, far) = duplex(100_000);
+    let ((node, mut http2), (mut from_node, mut to_node)) =
+        (Connection::to_client(far, SMALL), tokio::io::split(client));
+    tokio::spawn(node.drive(drop));
+    // HTTP/2 has the turn meanwhile, so the socket does not wake the driver.
+    let (held, pings) = (frame(0, 1, b"held"), frame(frames::PING, 0, &[]).repeat(20_000));
+    http2.write_all(&held).await.unwrap();
+    let mut all = vec![0; HEADER + 8 + held.len() + pings.len()];
+    let pinging = tokio::spawn(async move { to_node.write_all(&pings).await });
+    sleep(LONG).await;
+    assert!(!pinging.is_finished());
+    let reading = tokio::spawn(async move { from_node.read_exact(&mut all).await });
+    http2.flush().await.unwrap();
+    tokio::time::timeout(LONG, reading).await.unwrap().unwrap().unwrap();
+}
+
 struct Seen(Arc<AtomicBool>);
 
 impl Witness for Seen {

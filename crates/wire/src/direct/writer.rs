@@ -16,6 +16,8 @@ use crate::FRAME_BYTES;
 const COPIED: usize = 4 << 10;
 /// A buffer up to this size is kept for the next frame.
 const KEPT: usize = 2 << 10;
+/// A side that asks for so many bytes of pongs and resets, and does not read them, is not read either.
+const BACKLOG: usize = 16 << 10;
 
 /// What must know when some data has reached the socket.
 pub trait Witness: Send {
@@ -57,8 +59,8 @@ impl Writer {
         self.is_urgent = true;
     }
 
-    pub fn backlog(&self) -> usize {
-        self.notes.len()
+    pub fn is_behind(&self) -> bool {
+        self.notes.len() >= BACKLOG
     }
 
     pub fn is_idle(&self) -> bool {
@@ -173,6 +175,9 @@ impl State {
             return false;
         }
         let writer = &mut self.writer;
+        if writer.is_behind() {
+            self.driver.wake_by_ref();
+        }
         writer.head.extend_from_slice(&std::mem::take(&mut writer.notes));
         (writer.is_urgent, writer.is_busy) = (false, true);
         let (Some(at), Some(theirs)) = (next, self.theirs) else { return true };
