@@ -14,4 +14,12 @@ Each stream also holds the message that waits for its turn, and an idle connecti
 **No fix was tried.** The plain one admits only as many connections as the budget has room for. That would refuse idle clients which a node serves today, so it needs a rule for whom to turn away.
 Another is to stop reading a held connection's socket, which also holds up its reads and pings.
 
+**Looked at again with [direct calls](../network/direct-calls.md), and still no fix was built.** Smaller windows cannot be one. 4,000 of the project's clients that were *not* held back, at 1,500 commits a second in all,
+took a node with `--memory 16MiB` to 232 MiB, and to 235 without direct calls. Ten took it to 61. So a connection in use costs 45 KiB, and 4,000 pass the bound before a byte waits.
+By reading, h2 has 28 KiB of that in buffers whose sizes it fixes. To leave sockets unread would also keep a light caller behind the heavy ones, which shares promise against.
+A fix needs both of these:
+
+- A connection that has no gRPC call open must hold no h2. A direct one could drop it, and start it anew at both ends.
+- Windows must start at a few KiB, and grow from a room that all connections share. Direct calls could do that. h2 has no way to widen one stream's window, so plain callers need another library.
+
 Expected to fail: promise/held-connections-pass-the-memory-bound
