@@ -843,7 +843,7 @@ so a bug that touches two areas stands under only one.
 - [1932](1932-held-trim-beside-large-values-is-a-conflict.md) A held group's range delete is a conflict at 64 MiB, where the manual gives 1 GiB, if large values that stay lie between those that it ends
 - [1937](1937-rescue-of-a-lost-node-is-refused.md) The rescue of a lost node's group is refused
 
-## Clients and the gateway (85)
+## Clients and the gateway (86)
 
 - [41](041-python-close-hides-outcome.md) Python's `close` hid the outcome of a commit in flight
 - [61](061-client-misses-growth.md) Clients of a one-node partition missed its growth
@@ -930,6 +930,7 @@ so a bug that touches two areas stands under only one.
 - [1879](1879-test-sends-before-its-gateway-has-stopped.md) A test sent its request before its gateway had stopped
 - [1896](1896-unoptimized-mirror-overflows-its-stack.md) An unoptimized Rust program's mirror overflowed its stack
 - [1900](1900-new-gateway-takes-a-saved-commit-for-another.md) Across the upgrade, a gateway takes the repeat of a saved keyed commit for another commit
+- [1943](1943-keyed-try-of-a-suspended-gateway-applies-late.md) A suspended gateway's keyed try outlived its record, and applied twice
 
 ## Upgrades (10)
 
@@ -1158,7 +1159,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 
-## The store and its disk (131)
+## The store and its disk (132)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1291,3 +1292,4 @@ so a bug that touches two areas stands under only one.
 - [1846](1846-no-free-inodes-stops-deletes.md) Another program that takes the last inodes stops deletes
 - [1888](1888-a-test-commits-before-its-node-has-stopped.md) A test made its commits before its node had stopped
 - [1894](1894-woken-nodes-that-were-named-off-save-a-commit-that-is-lost.md) Suspended nodes that were named with `--off` save commits that are lost, if all who could renew their lease wake together
+- [1944](1944-one-long-store-id-crashes-a-node.md) A read with a store id of 6 MiB crashed a node

@@ -48,7 +48,7 @@ A record lasts a minute longer than the promise, and a try that is older than th
 |---|---|
 | In a gateway's socket or backlog | A gap of 10 s in the gateway's pulse. The check is on the request's own path, so it does not matter which task wakes first |
 | In its client, for a leader | 30 s, checked as each attempt is put in a message |
-| In a message that a paused gateway has yet to write | The node closes a silent caller's connection, after 40 to 50 s |
+| In a message that a paused gateway has yet to write | The node closes a silent caller's connection, after 40 to 50 s. One that it has let rest [carries no key](../bugs/1943-keyed-try-of-a-suspended-gateway-applies-late.md) |
 | In a paused node's socket | The node closes a connection that it has not looked at for 35 s |
 
 Any one of these is under the minute, and the longest pauses are caught by all. Two delays that each stay just under their bounds can sum to more, which matters only to a try that was sent in the last minute of the ten.

@@ -59,10 +59,12 @@ What is left of h2 there is the clients' polls of their members.
 - **That the transport was most of the 45%.** On the node it was about a quarter of it. The rest was the service's own tasks and combinators: see [turns-of-a-thread](../reads/turns-of-a-thread.md).
 - **That one receive and one send cost 5 to 8 µs.** With a thousand cold sockets on loopback, and a client to wake, the floor takes about 20. The kernel now has 44% at both ends, and the frames 5 to 6%, so no transport over TCP can gain much more.
 - **That any byte from the node may answer a ping.** It may on a direct connection, where `RESET` stops an upload. On a plain one, only the broken connection stops a message that is half sent, and a client that was patient there never got its next commit through. The test of slow uploads found it, once it ran both ways.
+- **That the node's ping only frees memory.** It also bounds the age of a keyed try: [bug 1943](../bugs/1943-keyed-try-of-a-suspended-gateway-applies-late.md).
+- **That a status is short.** One quoted 6 MiB, which no frame can hold: [bug 1944](../bugs/1944-one-long-store-id-crashes-a-node.md). The random frames of the tests never reached a service.
 
 ## What it costs
 
-- A client at rest that dies without a word keeps its connection for four minutes, and not 50 s.
+- A client at rest that dies without a word keeps its connection for four minutes, and not 50 s, unless it has sent idempotency keys.
 - One connection's commits and reads that are ready together leave in two writes, where h2 made one.
 - A stream that is opened on a line with no connection first makes a `Locate`, since only a connection can say which way it has.
 - gRPC calls beside direct ones get a sixteenth of the window, and at least 64 KiB.

@@ -51,6 +51,19 @@ struct GroupName {
     name: Bytes,
 }
 
+/// The fields of a [`pb::Commit`] that show an idempotency key.
+#[derive(Message)]
+struct Conditions {
+    #[prost(message, repeated, tag = 2)]
+    conditions: Vec<Once>,
+}
+
+#[derive(Message)]
+struct Once {
+    #[prost(bytes = "bytes", optional, tag = 7)]
+    once: Option<Bytes>,
+}
+
 impl ReceivedBatch {
     /// Reads all of `message` but what is inside its commits.
     pub fn split(message: Bytes) -> Result<Self, Status> {
@@ -83,6 +96,12 @@ impl ReceivedBatch {
             let identity = id.map(|id| (id.client, id.born.is_none()));
             Sender { group: group.unwrap_or_default().name, identity, bytes: commit.len() }
         })
+    }
+
+    /// Whether any has an idempotency key. One that does not decode has none, and never runs.
+    pub fn has_key(&self) -> bool {
+        let mut all = self.commits.iter().flat_map(|commit| Conditions::decode(commit.clone()));
+        all.any(|it| it.conditions.iter().any(|condition| condition.once.is_some()))
     }
 
     /// Puts the commit at `index` in place of `commit`, as an attempt under `fence`. Call it once.

@@ -57,7 +57,7 @@ pub fn commit_status(error: &CommitError) -> Status {
 
 /// A message travels in a header, at up to three times its size, and gRPC libraries drop headers over
 /// 8 KiB. One that quotes a long key loses its middle.
-fn clipped(mut message: String) -> String {
+pub(crate) fn clipped(mut message: String) -> String {
     const KEPT: usize = 1 << 10;
     if message.len() > 2 * KEPT {
         let middle =

@@ -21,14 +21,14 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::inflow::Inflow;
 use super::outgoing::Chunk;
 use super::paced::Heard;
-use super::silence::{Awake, silence};
+use super::silence::{Awake, Rest, silence};
 use crate::service::Single;
 
 /// Runs `connection` to its end. Once `stop` completes, it takes no new calls.
 pub(super) async fn serve<F, B>(
     mut connection: Connection<impl AsyncRead + AsyncWrite + Unpin, Chunk>,
     heard: &Heard,
-    direct: Option<&direct::Connection>,
+    direct: Option<(&direct::Connection, &Rest)>,
     stop: impl Future,
     dispatch: impl Fn(Request<Inflow>) -> F,
 ) -> Result<(), Box<dyn Error + Send + Sync>>

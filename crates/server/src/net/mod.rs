@@ -113,6 +113,7 @@ impl Front {
                 let end = tokio::select! {
                     end = connection => end,
                     () = caller.outstays() => Err("too many connections".into()),
+                    () = caller.who.rest().dismissed() => Err("a keyed commit may be too old".into()),
                     () = front.cut.cancelled() => Ok(()),
                 };
                 if let Err(error) = end {
@@ -246,6 +247,7 @@ impl Front {
             let outgoing = outgoing.clone();
             self.dispatch(request, caller).map_ok(|response| outgoing.follow(response))
         };
+        let direct = direct.map(|connection| (connection, caller.who.rest()));
         let connection = settings.handshake(tracked).await?;
         http2::serve(connection, &heard, direct, self.service.stopping.cancelled(), dispatch).await
     }

@@ -14,6 +14,7 @@ use shardroot_store::{Bytes, Commit, Group, Op, limits};
 use tonic::Request;
 
 use super::Access;
+use super::silence::Rest;
 
 /// The target of these lines, by which a filter can choose them.
 const AUDIT: &str = "audit";
@@ -58,6 +59,7 @@ struct Known {
     /// The last call that was polled or denied, and how often in a row.
     last_call: Mutex<(String, u64)>,
     range_deletes: Mutex<Quota>,
+    rest: Rest,
 }
 
 /// The range deletes of one connection's current second.
@@ -108,6 +110,7 @@ impl Who {
             serial,
             last_call: Mutex::default(),
             range_deletes: Mutex::default(),
+            rest: Rest::default(),
         }))
     }
 
@@ -124,6 +127,10 @@ impl Who {
     /// Its certificate's subject, if that is so limited.
     pub fn tenant(&self) -> Option<&str> {
         self.0.subject.as_deref().filter(|_| self.0.is_confined)
+    }
+
+    pub fn rest(&self) -> &Rest {
+        &self.0.rest
     }
 
     pub fn addr(&self) -> SocketAddr {
@@ -188,6 +195,9 @@ impl Who {
     /// Logs an erasure, range deletes and changes of rules in `commit`, since each can empty a store.
     /// It denies an erasure to all but an admin, since the call alone needs only `write`.
     pub fn commits(&self, commit: &Commit) -> Result<(), String> {
+        if commit.is_keyed() {
+            self.0.rest.note_key();
+        }
         let name = commit.group.as_ref().map(|it| &it.name);
         let group = || name.map(|it| format!("group {}", excerpt(it))).unwrap_or_default();
         if commit.is_erasure() {

@@ -305,7 +305,7 @@ impl Scene {
         let pb::Header { store_id, epoch, .. } = header;
         if !store_id.is_empty() && (store_id.as_bytes(), *epoch) != (&id_digits(info), info.epoch) {
             return Err(Status::failed_precondition(format!(
-                "this node holds store {} at epoch {}, not {store_id} at epoch {epoch}: it was \
+                "this node holds store {} at epoch {}, not {store_id:.64} at epoch {epoch}: it was \
                  restored or replaced, or forced to recover; check the address, then make \
                  a new client",
                 id_text(info),

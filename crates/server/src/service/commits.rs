@@ -108,6 +108,9 @@ impl Service {
         let commit = request.commit.ok_or(Malformed("a request needs a commit"));
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let mut commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
+        if !who.rest().admits(|| commit.is_keyed()) {
+            return Err(maybe_old());
+        }
         who.commits(&commit).map_err(Status::permission_denied)?;
         let (mut delivery, mut hold_back) = (None, PATIENCE);
         let header = request.header.unwrap_or_default();
@@ -217,6 +220,9 @@ impl Service {
             (Usher::new(share.clone()), Arrivals::default(), 0);
         while let Some(message) = batches.try_next().await? {
             let (bytes, mut batch) = (message.len(), ReceivedBatch::split(message)?);
+            if !who.rest().admits(|| batch.has_key()) {
+                return Err(maybe_old());
+            }
             let store = self.for_commits(batch.head.header.get_or_insert_default()).await;
             let unknown = CommitError::Unknown(Cause::Unreachable, String::new());
             let store = store.map_err(|status| marked(status, &unknown))?;
@@ -285,6 +291,11 @@ impl Service {
         let clock = CommitClock::new(who, at);
         Taken { _room: room, posted: Posted::new(self), pass, service: self.clone(), clock }
     }
+}
+
+fn maybe_old() -> Status {
+    let why = "a commit with an idempotency key has come after a long silence: connect anew";
+    commit_status(&CommitError::Unknown(Cause::Unreachable, why.into()))
 }
 
 fn over_share(who: &str, wait: Duration) -> String {

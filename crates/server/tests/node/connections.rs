@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use shardroot_client::{Commit, Expect};
 use shardroot_server::certs::Authority;
 use shardroot_server::{Access, Config, Listener, Lone, Tls};
-use shardroot_wire::{STREAM_WINDOW, pb};
+use shardroot_wire::{Call, EncodedBatch, Line, STREAM_WINDOW, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -113,6 +114,36 @@ async fn each_connection_finds_out_for_itself_whether_its_streams_can_be_direct(
         commit.await.unwrap();
         assert!(rig.proxy.flow() == Flow::Open);
     }
+}
+
+/// A plain store calls a keyed commit invalid, which shows that the node has let it through.
+#[tokio::test]
+async fn a_connection_that_has_gone_unpinged_carries_no_keyed_commit() {
+    let rig = Rig::start().await;
+    let (plain, keyed) = (numbered(0), numbered(0).when(0, "key", Expect::Once("".into())));
+    let ask = async |call: &mut Call<EncodedBatch>, commit: &Commit| {
+        let mut commit = Some(commit.clone());
+        let answer = std::future::poll_fn(|context| {
+            if let Some(commit) = commit.take_if(|_| call.poll_ready(context).is_ready()) {
+                call.send(EncodedBatch { head: <_>::default(), commits: vec![commit.into()] });
+            }
+            call.poll_next(context)
+        });
+        answer.await.unwrap().map(drop).map_err(|status| status.code())
+    };
+    let line = Line::dial(&rig.node().addr().to_string(), None, &<_>::default()).unwrap();
+    let (mut rests, mut has_keys) = (Call::open(&line, None), rig.call());
+    assert_eq!(ask(&mut rests, &plain).await, Ok(()));
+    assert_eq!(ask(&mut has_keys, &keyed).await, Ok(()));
+    let received = line.received();
+    tokio::time::sleep(Duration::from_secs(40)).await;
+
+    assert_eq!(line.received(), received, "it was pinged");
+    assert_eq!(ask(&mut has_keys, &keyed).await, Ok(()));
+    assert_eq!(ask(&mut rests, &plain).await, Ok(()));
+    assert_eq!(ask(&mut rests, &keyed).await, Err(tonic::Code::Unavailable));
+    let is_taken = async || ask(&mut Call::open(&line, None), &keyed).await.is_ok();
+    eventually("a new connection takes it", is_taken).await;
 }
 
 const DATA: u8 = 0;

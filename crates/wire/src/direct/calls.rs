@@ -6,7 +6,7 @@ use std::task::{Context, Poll, Waker};
 use prost::bytes::Bytes;
 use tonic::codegen::http::HeaderMap;
 
-use super::frames::{END, KNOWN, OPEN, RESET, encode_headers};
+use super::frames::{END, KNOWN, OPEN, RESET, encode_trailers};
 use super::{Connection, MOST_CALLS, Pieces, State, Window, Witness, register, wake};
 
 /// It lasts as long as its [`Outgoing`].
@@ -250,14 +250,16 @@ impl Outgoing {
         state.write_now();
     }
 
-    /// Ends this half, which needs [`poll_ready`](Self::poll_ready) first.
+    /// Ends this half, which needs [`poll_ready`](Self::poll_ready) first. With trailers that cannot
+    /// be made to fit a frame it does nothing, so the call is reset when this is dropped.
     pub fn end(&mut self, trailers: &HeaderMap) {
+        let Some(trailers) = encode_trailers(trailers) else { return };
         let mut state = self.connection.0.lock();
         state.expect(self.id, usize::MAX / 2);
         let call = state.call(self.id);
         assert!(call.unsent.is_empty() && !call.has_ended, "a call ends once, behind its data");
         call.has_ended = true;
-        state.writer.note(END, self.id, &encode_headers(trailers));
+        state.writer.note(END, self.id, &trailers);
         state.write_now();
     }
 }

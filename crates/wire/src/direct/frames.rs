@@ -1,11 +1,16 @@
 //! The frames' bytes. Each has HTTP/2's header, and a kind from the range that it leaves to extensions.
 
+use tonic::Status;
 use tonic::codegen::http::{HeaderMap, HeaderName, HeaderValue};
+
+use crate::status::clipped;
 
 /// The entry of its first settings by which a client asks for direct calls: an identifier, and a version.
 pub const SETTING: [u8; 6] = [0xf5, 0x52, 0, 0, 0, 1];
 
 pub const HEADER: usize = 9;
+/// The most in a frame other than data. No window counts those.
+pub const HEAD_BYTES: usize = 16 << 10;
 
 /// A node's first frame, with its two windows.
 pub const HELLO: u8 = 0xf0;
@@ -116,11 +121,25 @@ pub fn parse_head(payload: &[u8]) -> Option<(String, HeaderMap)> {
 }
 
 /// A line for each, with a colon behind the name. No name has a colon, and no value ends a line.
-pub fn encode_headers(headers: &HeaderMap) -> Vec<u8> {
+fn encode_headers(headers: &HeaderMap) -> Vec<u8> {
     let lines = headers
         .iter()
         .map(|(name, value)| [name.as_str().as_bytes(), b":", value.as_bytes(), b"\n"]);
     lines.flatten().flatten().copied().collect()
+}
+
+/// The payload of [`END`], unless no frame can have it. A status may quote its request, so one that
+/// is too long loses the middle of its message.
+pub fn encode_trailers(trailers: &HeaderMap) -> Option<Vec<u8>> {
+    let fitting = |headers| Some(encode_headers(headers)).filter(|it| it.len() <= HEAD_BYTES);
+    let mut shorter = HeaderMap::new();
+    if let Some(whole) = fitting(trailers) {
+        return Some(whole);
+    }
+    let status = Status::from_header_map(trailers)?;
+    let (message, metadata) = (clipped(status.message().into()), status.metadata().clone());
+    Status::with_metadata(status.code(), message, metadata).add_header(&mut shorter).ok()?;
+    fitting(&shorter)
 }
 
 pub fn parse_headers(mut lines: &[u8]) -> Option<HeaderMap> {

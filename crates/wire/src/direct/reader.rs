@@ -6,11 +6,8 @@ use std::io;
 use prost::bytes::Bytes;
 use tonic::codegen::http::HeaderMap;
 
-use super::frames::{self, Cursor, Header, Piece, parse_head};
+use super::frames::{self, Cursor, HEAD_BYTES, Header, Piece, parse_head};
 use super::{MOST_CALLS, SMALL_FRAME, State, Windows, violation, wake};
-
-/// The most that a client may put in a frame other than data.
-const HEAD_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Reader {
@@ -47,7 +44,6 @@ impl State {
             // So a node allocates nothing that its windows do not cover.
             match header.kind {
                 frames::DATA => self.window.receive(header.length)?,
-                frames::END if self.is_client() => {}
                 _ if header.length > HEAD_BYTES => return Err(violation("too long a frame")),
                 _ => {}
             }

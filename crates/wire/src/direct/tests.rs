@@ -263,6 +263,24 @@ async fn a_client_that_reads_no_pongs_is_read_again_once_it_does() {
     tokio::time::timeout(LONG, reading).await.unwrap().unwrap().unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_status_of_any_length_keeps_its_code_and_its_connection() {
+    let mut pair = Pair::new(1 << 20, SMALL).await;
+    for length in [10, 5000, 6000, 6 << 20] {
+        let ([mut client, mut node], mut trailers) = (pair.call().await, HeaderMap::new());
+        let mut status = tonic::Status::aborted(format!("start{}end", "\u{1}".repeat(length)));
+        status.metadata_mut().insert("verdict", 7.into());
+        status.add_header(&mut trailers).unwrap();
+        node.1.end(&trailers);
+        let Ok(Received::End(end)) = poll_fn(|context| client.0.poll_next(context)).await else {
+            panic!("it has no end")
+        };
+        let got = tonic::Status::from_header_map(&parse_headers(&end).unwrap()).unwrap();
+        assert!(got.message().starts_with("start") && got.message().ends_with("end"));
+        assert!(got.code() == status.code() && got.metadata().contains_key("verdict"));
+    }
+}
+
 struct Seen(Arc<AtomicBool>);
 
 impl Witness for Seen {
