@@ -199,10 +199,12 @@ impl Fleet for Links {
                 Some((addr, Err(status))) => {
                     let leader = status.metadata().get(trailers::LEADER);
                     likeliest = leader.and_then(|it| it.to_str().ok()).map(Into::into);
-                    guide = Some(addr).filter(|_| partition == CATALOGUE && likeliest.is_some());
+                    if partition == CATALOGUE && likeliest.is_some() {
+                        guide = Some(addr);
+                    }
                     unheard.retain(|it| *it != addr);
-                    is_led = guide.is_none()
-                        && likeliest.as_deref().is_some_and(|it| unheard.contains(&it));
+                    // It may only be slow. A detour would be more work for it, and a complaint.
+                    is_led = likeliest.as_deref().is_some_and(|it| unheard.contains(&it));
                     why = format!("{addr}: {}", status.message());
                 }
                 None => break,
