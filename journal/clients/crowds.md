@@ -12,7 +12,7 @@ a stream after 5 s and of a connection after 25, but came back to each partition
 | How far false alarms stretch the wait | 1.5 times the longest of the last 10 s: up to 400 ms at that partition, and 200 at the others | 400 at all, which was built first on the belief that an election takes 500 ms. It takes 250 |
 | What a round trip is | The median of the last answers to `Locate` from five different nodes | A moving mean. One paused node would then slow the next failover |
 | The budget | 20 questions a second and 64 in hand. An answer gives its cost back, and addresses that fail must leave half | A plain rate: a client that loses 100 leaders at once would need seconds. A limit on calls in flight, as before: a refusal frees its place at once, which was bug 1818 |
-| Many searches for one dead address | One asks, and the others share its failure | A pause for each search, as before |
+| Many searches for one dead address | One asks, and the others share its failure. A task holds its turn, for 500 ms at most | The caller holding it, which was built first. One that is slow to read a feed would have stopped all searches |
 | A client that stood still | Each wait is four sleeps, or a sum of ticks, so a stall counts as one | A thread that watches the clock. It would wake an idle process |
 | Complaints | After four prompt answers in a row from a follower that names the silent leader, and four more for each late one | One prompt answer. With 30% lost each way, half of all are |
 | Polls of the members | A second's pause for each eight nodes in the map, up to 20 | A held call. A node of 0.6.0 wakes every 2 ms for one, and it gives no new `seq` |

@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as Turn, Notify};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex as Turn, Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, Result};
 
@@ -21,6 +23,8 @@ const BURST: u32 = 64;
 const RESERVE: u32 = BURST / 2;
 /// An address's pause grows by an eighth with each failure, from the first of these to the second.
 const PAUSE: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(500)];
+/// A question that takes longer keeps no other from its address.
+const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// An older failure says nothing of its address.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// A client that has lost its way tries so many other nodes of the cluster, and then one in this time.
@@ -41,6 +45,7 @@ pub(crate) enum Why {
 }
 
 pub(crate) struct Budget {
+    runtime: Handle,
     questions: Mutex<Bucket>,
     refunded: Notify,
     /// Those that wait for the reserve, and those that must leave it.
@@ -101,43 +106,62 @@ impl Bucket {
 }
 
 impl Budget {
-    pub fn new() -> Self {
+    pub fn new(runtime: Handle) -> Arc<Self> {
         let (refunded, lines, addrs) = Default::default();
+        let questions = Mutex::new(Bucket::new(EARNED_IN));
         let detours = Mutex::new((Bucket::new(DETOUR_IN), Vec::new()));
-        Self { questions: Mutex::new(Bucket::new(EARNED_IN)), refunded, lines, addrs, detours }
+        Arc::new(Self { runtime, questions, refunded, lines, addrs, detours })
     }
 
     /// Runs `question` once `addr` may be asked, unless another has failed there meanwhile.
     pub async fn ask<T>(
-        &self,
+        self: &Arc<Self>,
         addr: &str,
         why: Why,
         question: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let address = self.address(addr);
         let before = address.record();
-        match &before.failure {
-            None if matches!(why, Why::Needed | Why::Again) => return question.await,
-            Some(failure) if why == Why::Again => sleep_until(failure.at + failure.pause).await,
-            _ => {}
+        if before.failure.is_none() && matches!(why, Why::Needed | Why::Again) {
+            return question.await;
         }
-        let turn = address.turn.lock().await;
-        match address.record() {
-            now if now.outcomes == before.outcomes => {}
-            Record { failure: Some(failure), .. } => return Err(Error::Unavailable(failure.why)),
-            _ if why == Why::Poll => {}
-            _ => {
-                drop(turn);
-                return question.await;
-            }
-        }
-        self.spend(before.failure.is_some() || why == Why::Poll).await;
+        // On a task, since a caller may leave this unpolled, as one does that is slow to read a feed.
+        let (go, may_go) = oneshot::channel();
+        let turn = self.runtime.spawn(self.clone().take_turn(address, before, why, go));
+        let _turn = AbortOnDropHandle::new(turn);
+        let is_paid = may_go.await.unwrap_or_else(|_| Err(Error::stopped()))?;
         let answer = question.await;
-        if answer.is_ok() && why != Why::Poll {
+        if is_paid && answer.is_ok() && why != Why::Poll {
             self.questions.lock().full_at -= EARNED_IN;
             self.refunded.notify_waiters();
         }
         answer
+    }
+
+    /// Says when a question may `go`, and whether it is paid for. It then keeps the others waiting.
+    async fn take_turn(
+        self: Arc<Self>,
+        address: Arc<Address>,
+        before: Record,
+        why: Why,
+        go: oneshot::Sender<Result<bool>>,
+    ) {
+        if let Some(failure) = before.failure.as_ref().filter(|_| why == Why::Again) {
+            sleep_until(failure.at + failure.pause).await;
+        }
+        let _turn = address.turn.lock().await;
+        let pays = match address.record() {
+            now if now.outcomes == before.outcomes => Ok(true),
+            Record { failure: Some(failure), .. } => Err(Error::Unavailable(failure.why)),
+            _ => Ok(why == Why::Poll),
+        };
+        if pays != Ok(true) {
+            go.send(pays).ok();
+            return;
+        }
+        self.spend(before.failure.is_some() || why == Why::Poll).await;
+        go.send(pays).ok();
+        sleep(LONGEST_TURN).await;
     }
 
     async fn spend(&self, leaves_reserve: bool) {
@@ -195,14 +219,14 @@ mod tests {
     use std::cell::Cell;
 
     use futures_util::future::join_all;
-    use tokio::time::{sleep, timeout};
+    use tokio::time::timeout;
 
     use super::*;
 
     const SPAN: Duration = Duration::from_secs(20);
 
     /// How often so many `searches` dial in all, when each of their `addrs` refuses.
-    async fn dials(budget: &Budget, addrs: usize, searches: usize) -> u32 {
+    async fn dials(budget: &Arc<Budget>, addrs: usize, searches: usize) -> u32 {
         let count = Cell::new(0);
         let search = async |number| {
             let addr = format!("node-{}", number % addrs);
@@ -222,16 +246,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn dials_follow_neither_the_searches_nor_the_pool() {
-        let alone = dials(&Budget::new(), 1, 1).await;
+        let alone = dials(&Budget::new(Handle::current()), 1, 1).await;
         assert!((40..80).contains(&alone), "{alone}");
-        assert_eq!(dials(&Budget::new(), 1, 100).await, alone);
-        let again = dials(&Budget::new(), 900, 900).await - 900;
+        assert_eq!(dials(&Budget::new(Handle::current()), 1, 100).await, alone);
+        let again = dials(&Budget::new(Handle::current()), 900, 900).await - 900;
         assert!(again <= RESERVE + SPAN.div_duration_f64(EARNED_IN) as u32, "{again}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn dead_addresses_hold_up_no_guess_that_is_answered() {
-        let budget = Budget::new();
+        let budget = Budget::new(Handle::current());
         let guesses = async {
             sleep(SPAN / 2).await;
             let began = Instant::now();
@@ -244,8 +268,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_question_that_is_left_unpolled_holds_up_no_other() {
+        let budget = Budget::new(Handle::current());
+        let mut left =
+            Box::pin(budget.ask("node", Why::Guess, std::future::pending::<Result<()>>()));
+        timeout(PAUSE[0], &mut left).await.unwrap_err();
+        timeout(SPAN, budget.ask("node", Why::Guess, async { Ok(()) })).await.unwrap().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn detours_reach_everyone_at_one_a_second() {
-        let (budget, mut drawn) = (Budget::new(), HashSet::new());
+        let (budget, mut drawn) = (Budget::new(Handle::current()), HashSet::new());
         let everyone = || (0..20).map(|it| it.to_string()).collect();
         for second in 0..=20 - DETOURS {
             drawn.extend(std::iter::from_fn(|| budget.detour(everyone, |_| true)));

@@ -48,7 +48,7 @@ pub(crate) struct Fleet {
     /// See [`Client::take_over`](crate::Client::take_over).
     pub task: OnceLock<u64>,
     pub followed: Followed,
-    pub budget: Budget,
+    pub budget: Arc<Budget>,
     pub pace: Pace,
     pub connections: Arc<Connections>,
     /// The seeds in the order of asking. Of a long list, neighbours often fail together.
@@ -100,7 +100,7 @@ impl Fleet {
         Arc::new(Self {
             seeds,
             shuffled,
-            budget: Budget::new(),
+            budget: Budget::new(runtime.clone()),
             pace: Pace::default(),
             names: Names::default(),
             config,
@@ -276,7 +276,7 @@ impl Fleet {
     /// The same if the client has no map. Its one node may die next, and leave it no other address.
     pub async fn fetch_first_map(&self, addr: &str) {
         if self.known.map().partitions.is_empty() {
-            let _turn = self.connections.map_turn(addr).lock_owned().await;
+            let _turn = within(ASK_TIMEOUT, self.connections.map_turn(addr).lock_owned()).await;
             if self.known.map().partitions.is_empty() && self.map_is_older_than(ASK_TIMEOUT) {
                 self.fetch_map(addr).await.ok();
             }
