@@ -59,7 +59,7 @@ impl Client {
             let request = pb::ListRequest { header, group: None, prefix, cursor };
             Ok(rpc(&node).list(request).await?.into_inner())
         };
-        let pb::Names { names, cursor } = self.retry(route.reader(0), call).await?;
+        let pb::Names { names, cursor } = self.read_around_damage(call).await?;
         route.fleet.known.glimpses.note();
         Ok((names, cursor))
     }

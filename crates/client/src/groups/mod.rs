@@ -121,12 +121,19 @@ impl Client {
             }
             Ok(list)
         };
-        match self.retry(route.reader(0), call).await {
-            // Every request of a group needs this, so a damaged leader must not have the last word.
-            Err(error) if error.is_damage() && route.has_copies() => {
+        self.read_around_damage(call).await
+    }
+
+    /// Runs a call that no node passes on to a sound copy, so a damaged leader must not have the last word.
+    async fn read_around_damage<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        call: impl Fn(Node) -> F,
+    ) -> Result<T> {
+        match self.retry(self.route().reader(0), &call).await {
+            Err(error) if error.is_damage() && self.route().has_copies() => {
                 self.retry(Want::Replica { turn: 0 }, call).await
             }
-            list => list,
+            answer => answer,
         }
     }
 
@@ -339,7 +346,7 @@ impl GroupReader {
                     |node| call(node, route.header().unwrap_or_default(), group.clone().into());
                 let answer = match is_stream {
                     true => route.stream(true, call).await,
-                    false => client.retry(route.reader(0), call).await,
+                    false => client.read_around_damage(call).await,
                 };
                 if !answer.as_ref().is_err_and(Error::is_moved) {
                     answer.iter().for_each(|_| route.fleet.known.glimpses.note());

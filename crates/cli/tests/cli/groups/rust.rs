@@ -1,5 +1,11 @@
 //! What only callers of the Rust client can do.
 
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use shardroot_client::{Client, Commit, CommitError, Config, Group, Transaction};
 
@@ -110,4 +116,28 @@ fn loaders_that_await_room_are_never_refused_in_any_partition() {
         let failures = join_all(["a", "b", "c", "d", "e", "f"].map(load)).await;
         assert_eq!(failures.into_iter().flatten().next(), None);
     });
+}
+
+#[test]
+fn groups_and_lanes_are_listed_while_the_leader_is_damaged() {
+    let pool = Pool::start(3);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let client = Client::new(pool.cluster.addr.split(','), Config::default()).unwrap();
+    runtime.block_on(client.commit(put("acme", "chat", "hi"))).unwrap();
+    let home = format!("--partition={}", pool.home_of("acme"));
+    pool.call(&format!("compact {home}")).run().success();
+
+    let status = pool.last(&format!("status {home}"));
+    let leader = status["nodes"].as_array().unwrap().iter().find(|it| it["role"] == "leader");
+    let node = pool.cluster.nodes.iter().find(|it| it["addr"] == leader.unwrap()["addr"]).unwrap();
+    let tables = fs::read_dir(Path::new(node["dir"].as_str().unwrap()).join("tables")).unwrap();
+    // The leader would find damage in shard 0 by itself, and hand over before it is asked.
+    let is_lane = |it: &fs::DirEntry| !it.file_name().as_bytes().starts_with(b"00000-");
+    let table = tables.map(Result::unwrap).find(is_lane).unwrap().path();
+    fs::File::options().write(true).open(table).unwrap().write_all_at(&[b'x'; 40], 0).unwrap();
+
+    let lanes = client.group(Group::new("acme")).lanes(b"").try_collect::<Vec<_>>();
+    assert_eq!(runtime.block_on(lanes).unwrap(), ["chat"]);
+    assert_eq!(runtime.block_on(client.groups(b"").try_collect::<Vec<_>>()).unwrap(), ["acme"]);
 }
