@@ -202,6 +202,8 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [proof-of-no-effect](clients/proof-of-no-effect.md) | When a commit that applied nothing may be called refused |
 | [large-pools](clients/large-pools.md) | What idle and waiting clients cost, and the first limit at 3,000 partitions |
 | [crowds](clients/crowds.md) | One budget for searches, waits that follow round trips, and streams that stay |
+| [lone-requests](clients/lone-requests.md) | What a request that travels alone costs its client, above the transport |
+| [crowds-of-readers](clients/crowds-of-readers.md) | Hedges and the choice of a follower, when a thousand clients see the same thing |
 | [conveniences](clients/conveniences.md) | Transactions, conflicts' fields, listings and a feed that keeps a copy |
 | [gateway](clients/gateway.md) | HTTP for any language, within a bound on memory |
 | [one-request-fails-alone](clients/one-request-fails-alone.md) | Keeping a request that no node would take out of a shared stream |
@@ -265,6 +267,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | Patch | Applies to | Entry |
 |---|---|---|
 | [beside-the-node.patch](patches/beside-the-node.patch) | `ce9a70f` | beside-the-node |
+| [client-wakeups.patch](patches/client-wakeups.patch) | `0979e21` | lone-requests |
 | [confirm-as-recovery.patch](patches/confirm-as-recovery.patch) | `0d1df4e` | confirm-as-recovery |
 | [compaction.patch](patches/compaction.patch) | `b6eace5` | compaction |
 | [windows.patch](patches/windows.patch) | `ef0a97e` | windows |

@@ -313,3 +313,5 @@ Barriers are now asked for by a thread's rounds, so a test can no longer tell st
 |---|---|---|
 | `wrong/a-proxys-denial-calls-a-saved-commit-invalid` | Its proxy takes the entry for direct calls out of the client's settings, as any proxy that speaks HTTP/2 does | As strict. Nobody else has read it |
 | Nine tests of the node, marked `both_ways!` | Each runs with direct calls and with gRPC, on two threads | Stricter |
+
+The inbox's test polls by hand, and now counts its wakeups too. Three tests of `Spread::stand_in` pass its new arguments, and assert what they did. Nobody else has read these.
