@@ -75,7 +75,9 @@ impl State {
                 *credit = credit.saturating_add(more as usize);
             }
             (frames::HELLO, _) if self.theirs.is_none() => {
-                let [call, all] = numbers(&payload)?;
+                let [call @ (1..), all @ (1..)] = numbers(&payload)? else {
+                    return Err(violation("an empty window"));
+                };
                 self.agree(Windows { call, all });
             }
             (frames::OPEN, _) if !is_client && header.call > self.last_call => {
