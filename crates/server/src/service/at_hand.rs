@@ -25,16 +25,21 @@ use crate::runtimes::is_desk;
 /// Up to so many queries of a stream are tried where they arrive. That is less work than a change of
 /// thread, and delays the thread's other callers by about a tenth of a millisecond.
 const QUICK: usize = 64;
+/// The same on a follower, whose callers' threads serve no commits. Its read threads could not carry
+/// all of a busy stream, so it tries that many even of more: journal/reads/busy-streams.md.
+const QUICK_ON_A_FOLLOWER: usize = 256;
 /// The same on a thread that drives replication too.
 const QUICK_BESIDE_REPLICATION: usize = 4;
 /// Larger ones count for more.
 const USUAL_QUERY: usize = 96;
+/// The most reads that the store prefetches for at a time.
+const PREFETCHED: usize = 3 * TOGETHER;
 /// After so long the thread's other work runs. With short turns, a full thread would take in new reads
 /// faster than it answered those that it has.
 const TURN: Duration = Duration::from_millis(2);
 
-/// Where a stream's queries are in a [`Handful`], unless they are too many for one.
-type Decoded = Result<Option<Range<usize>>, Status>;
+/// How many of a stream's groups of queries are tried, and where those queries are in a [`Handful`].
+type Decoded = Result<(usize, Range<usize>), Status>;
 
 /// Queries of several streams, which the store prefetches for together.
 struct Handful<'a> {
@@ -73,21 +78,25 @@ impl Service {
         let mut handful = Handful::new(store, self.deeds.aimer(store, None));
         let mut query = pb::Query::default();
         for own in batches.make_contiguous().chunk_by(|a, b| Arc::ptr_eq(&a.outlet, &b.outlet)) {
-            let decoded = handful.decode(own, &mut query);
+            let decoded = handful.decode(own, self.groups_to_try(own), &mut query);
             handful.streams.push((own.len(), decoded));
             if handful.reads.len().max(handful.queries.len()).max(handful.streams.len()) >= TOGETHER
             {
                 break;
             }
         }
-        store.prefetch(&handful.reads[..handful.reads.len().min(3 * TOGETHER)]);
+        store.prefetch(&handful.reads[..handful.reads.len().min(PREFETCHED)]);
         let mut answered = Vec::with_capacity(handful.streams.len());
         for (count, decoded) in std::mem::take(&mut handful.streams) {
             let own = &batches.make_contiguous()[..count];
             let groups = own.iter().flat_map(|it| &it.groups);
             let left = match decoded {
-                Ok(Some(queries)) => pick(groups, &handful.answer(queries, &own[0])),
-                Ok(None) => groups.cloned().collect(),
+                Ok((0, _)) => groups.cloned().collect(),
+                Ok((tried, queries)) => {
+                    let mut left = pick(groups.clone(), &handful.answer(queries, &own[0]));
+                    left.extend(groups.skip(tried).cloned());
+                    left
+                }
                 Err(malformed) => {
                     own[0].outlet.fail(malformed);
                     Vec::new()
@@ -101,6 +110,29 @@ impl Service {
         let now = Instant::now();
         answered.iter().for_each(|batch| self.note_answered(batch, passed, began, now));
     }
+
+    /// How many of the first groups in one stream's `batches` are tried here.
+    fn groups_to_try(&self, batches: &[Batch]) -> usize {
+        let groups = batches.iter().flat_map(|it| &it.groups);
+        let within = |most: usize| {
+            let (mut count, mut bytes) = (0, 0);
+            let fits = |group: &&EncodedQueries| {
+                (count, bytes) = (count + group.count(), bytes + group.bytes());
+                count <= most && bytes <= most * USUAL_QUERY
+            };
+            groups.clone().take_while(fits).count()
+        };
+        let (most, on_a_follower) = match is_desk() {
+            _ if batches[0].outlet.is_held_up() => return 0,
+            true => (QUICK, QUICK_ON_A_FOLLOWER),
+            false => (QUICK_BESIDE_REPLICATION, QUICK_BESIDE_REPLICATION),
+        };
+        match groups.clone().count() {
+            all if within(most) == all => all,
+            _ if self.replica.standing().role == pb::Role::Follower => within(on_a_follower),
+            _ => 0,
+        }
+    }
 }
 
 impl<'a> Handful<'a> {
@@ -109,27 +141,19 @@ impl<'a> Handful<'a> {
         Self { store, aimer, reads, queries, streams: Vec::with_capacity(TOGETHER) }
     }
 
-    /// Adds the queries of one stream's `batches`, if they are few.
-    fn decode(&mut self, batches: &[Batch], query: &mut pb::Query) -> Decoded {
-        let most = if is_desk() { QUICK } else { QUICK_BESIDE_REPLICATION };
-        if batches.iter().map(Batch::count).sum::<usize>() > most
-            || batches.iter().map(Batch::bytes).sum::<usize>() > most * USUAL_QUERY
-            || batches[0].outlet.is_held_up()
-        {
-            return Ok(None);
-        }
+    /// Adds the queries of the first so many `groups` in one stream's `batches`.
+    fn decode(&mut self, batches: &[Batch], groups: usize, query: &mut pb::Query) -> Decoded {
         let first = self.queries.len();
-        for batch in batches {
+        let all = batches.iter().flat_map(|batch| batch.groups.iter().map(move |it| (batch, it)));
+        for (batch, group) in all.take(groups) {
             self.aimer.staleness = batch.staleness;
-            for mut group in batch.groups.iter().cloned() {
-                while let Some(next) =
-                    decode_next(&mut group, query, &mut self.aimer, &mut self.reads)?
-                {
-                    self.queries.push(next);
-                }
+            let mut group = group.clone();
+            while let Some(next) = decode_next(&mut group, query, &mut self.aimer, &mut self.reads)?
+            {
+                self.queries.push(next);
             }
         }
-        Ok(Some(first..self.queries.len()))
+        Ok((groups, first..self.queries.len()))
     }
 
     /// Answers those of a stream's `queries` that take a few microseconds and no file. Gives the
@@ -138,6 +162,13 @@ impl<'a> Handful<'a> {
         let empty = || Framed::with_capacity(SMALL_ANSWER.min(queries.len() * USUAL_REPLY));
         let (mut replies, mut missed) = (empty(), Vec::new());
         for (at, query) in self.queries[queries.clone()].iter().enumerate() {
+            if let (_, Ok(reads), _) = query
+                && reads.start > 0
+                && reads.start.is_multiple_of(PREFETCHED)
+            {
+                let rest = &self.reads[reads.start..];
+                self.store.prefetch(&rest[..rest.len().min(PREFETCHED)]);
+            }
             if outlet.is_held_up() || !self.put(query, replies.buffer()) {
                 missed.push(at);
             } else if replies.len() >= SMALL_ANSWER {
@@ -170,11 +201,14 @@ impl<'a> Handful<'a> {
     }
 }
 
-/// The queries at `places` among those of `groups`.
+/// The queries at rising `places` among those of `groups`.
 fn pick<'a>(
     groups: impl Iterator<Item = &'a EncodedQueries>,
     places: &[usize],
 ) -> Vec<EncodedQueries> {
     let all = groups.flat_map(EncodedQueries::singly).enumerate();
-    all.filter(|(at, _)| places.contains(at)).map(|(_, query)| query).take(places.len()).collect()
+    all.filter(|(at, _)| places.binary_search(at).is_ok())
+        .map(|(_, query)| query)
+        .take(places.len())
+        .collect()
 }

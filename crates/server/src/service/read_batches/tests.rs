@@ -17,6 +17,7 @@ struct Gated {
     lone: Lone,
     asks: mpsc::UnboundedSender<Ask>,
     staleness: Mutex<Option<Duration>>,
+    role: Mutex<pb::Role>,
 }
 
 #[tonic::async_trait]
@@ -26,7 +27,7 @@ impl Replica for Gated {
     }
 
     fn standing(&self) -> Standing {
-        self.lone.standing()
+        Standing { role: *self.role.lock(), ..self.lone.standing() }
     }
 
     async fn read_barrier(&self) -> Result<(), String> {
@@ -57,8 +58,8 @@ impl Rig {
         let (_dir, (sender, asks)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
         let store = Store::open(_dir.path(), Options::creating()).unwrap();
         store.commit(Commit::new().put(0, "k", "v")).unwrap();
-        let replica =
-            Arc::new(Gated { lone: Lone::new(store), asks: sender, staleness: None.into() });
+        let (lone, role) = (Lone::new(store), pb::Role::Leader.into());
+        let replica = Arc::new(Gated { lone, asks: sender, staleness: None.into(), role });
         let service =
             Service::new(replica.clone(), None, Options::default().memory, crate::monitor::SLOW);
         Self { service, replica, asks, _dir }
@@ -186,4 +187,19 @@ async fn rounds_that_end_together_give_a_stream_one_reply() {
     assert_eq!(caller.next().await, Ok(vec![0, 1, 2]));
     last.send(Ok(())).unwrap();
     assert_eq!(caller.next().await, Ok(vec![3]));
+}
+
+#[tokio::test]
+async fn only_a_follower_tries_the_first_of_too_many_queries_where_they_arrive() {
+    for (role, at_hand) in [(pb::Role::Follower, 4), (pb::Role::Leader, 0)] {
+        let mut rig = Rig::new();
+        *rig.replica.role.lock() = role;
+        let mut caller = rig.call(<_>::default());
+        (1..9).for_each(|tag| caller.send(<_>::default(), [(tag, get())]));
+        rig.barrier().await.send(Ok(())).unwrap();
+        // A read thread gives its share in one message.
+        for tags in [0..at_hand, at_hand..9].into_iter().filter(|it| !it.is_empty()) {
+            assert_eq!(caller.next().await, Ok(tags.collect()), "{role:?}");
+        }
+    }
 }
