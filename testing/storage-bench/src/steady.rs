@@ -21,9 +21,9 @@ use crate::writes::{REPORTS, expect_seq};
 
 /// With this many commits or cold reads waiting, arrivals wait too, which counts against them.
 const MOST_QUEUED: usize = 20_000;
-/// As many as a node of four cores has, and the reads that each keeps under way.
+/// As many as a node of four cores and 8 GiB has, and the reads that each keeps under way.
 const LANES: usize = 3;
-const SUSPENDED: usize = 43;
+const SUSPENDED: usize = 128;
 const COLD_THREADS: usize = 8;
 /// A lane that is behind sends its requests to the disk after so many reads.
 const TOGETHER: usize = 64;

@@ -24,9 +24,9 @@ const LEAST_FLUSHES: u64 = 4;
 /// Beyond this many runs the cheapest few merge, sealed or not.
 const MOST_RUNS: usize = 96;
 
-/// A merge of so many bytes costs about as much as one more block does a scan:
+/// A merge of so many bytes is worth one request fewer, since the disk's requests run out first:
 /// journal/reads/merges-for-scans.md.
-const DETOUR_BYTES: u64 = 1024;
+const DETOUR_BYTES: u64 = 2048;
 
 /// The sizes that make a window in one shard.
 #[derive(Clone, Copy, Debug)]

@@ -16,6 +16,7 @@ use super::parts::{Cached, Part};
 use super::pins::Allowance;
 use super::sieve::Sieves;
 use super::{Excerpt, TableMeta};
+use crate::disk::Way;
 
 /// The share of the cache for what has been used twice. A new block or excerpt must last in the rest
 /// until its conversation is read again, which takes seconds.
@@ -35,8 +36,10 @@ pub struct Cache {
     pub misses: AtomicU64,
     /// Threads that are waiting for a block from a file.
     pub waiting: AtomicU32,
-    /// Whether rings fetch blocks past the kernel's cache.
+    /// Whether rings fetch all but young tables' blocks past the kernel's cache.
     pub(crate) is_direct: AtomicBool,
+    /// Bytes in the tables that this process has written.
+    written: AtomicU64,
     /// Whether the tables are many times what it and the kernel could cache.
     pub(crate) is_outgrown: AtomicBool,
     /// Held by the one thread whose scan has large blocks.
@@ -89,6 +92,7 @@ impl Cache {
             misses: 0.into(),
             waiting: 0.into(),
             is_direct: false.into(),
+            written: 0.into(),
             is_outgrown: false.into(),
             large_turn: Default::default(),
         }
@@ -100,6 +104,25 @@ impl Cache {
 
     pub(crate) fn is_outgrown(&self) -> bool {
         self.is_outgrown.load(Ordering::Relaxed)
+    }
+
+    /// Notes a `table` that was just written through a kernel's cache of `room` bytes.
+    pub(crate) fn note_written(&self, table: &TableMeta, room: u64) {
+        let before = self.written.fetch_add(table.size, Ordering::Relaxed);
+        table.pins.young_until().store(before.saturating_add(room), Ordering::Relaxed);
+    }
+
+    /// How a ring reads `table`. It is young until it and the later tables would fill the kernel's
+    /// cache. Those have the latest messages, and many of their blocks are still there.
+    pub(crate) fn way_to(&self, table: &TableMeta) -> Way {
+        let is_young = || {
+            self.written.load(Ordering::Relaxed) < table.pins.young_until().load(Ordering::Relaxed)
+        };
+        if self.is_direct.load(Ordering::Relaxed) && !is_young() {
+            Way::Direct
+        } else {
+            Way::Buffered
+        }
     }
 
     /// Whether guides that nobody has asked for would leave room for those that reads do ask for.

@@ -10,7 +10,7 @@ use super::cache::Rank;
 use super::frame::{self, Location};
 use super::parts::Part;
 use super::{Reader, Step, Stop, TableMeta};
-use crate::disk::{Handle, Way};
+use crate::disk::Handle;
 
 /// The largest block that counts as small.
 const SMALL_BLOCK: u64 = 256 << 10;
@@ -125,7 +125,7 @@ impl Reader<'_> {
     }
 
     fn fetch_on_ring(&self, table: &TableMeta, at: Location, among: Range<u64>) -> Step<Bytes> {
-        let way = if self.cache.is_direct.load(Relaxed) { Way::Direct } else { Way::Buffered };
+        let way = self.cache.way_to(table);
         let start = among.start.max(at.offset.saturating_sub(RING_AHEAD));
         let among = start..among.end.min(at.end() + RING_AHEAD);
         let name = table.name(self.shard);

@@ -33,6 +33,8 @@ struct Slots {
     sieve: OnceLock<Pinned<Box<Sieve>>>,
     /// See [`Run::detours`](crate::tree::Run::detours).
     detours: AtomicU64,
+    /// See [`Cache::way_to`](super::Cache::way_to). It is 0 for a table that another process wrote.
+    young_until: AtomicU64,
 }
 
 struct Table {
@@ -114,6 +116,10 @@ impl Pins {
 
     pub(super) fn filter(&self, partition: usize) -> Option<&Arc<Xor8>> {
         Some(&self.0.table.get()?.value.filters.get(partition)?.get()?.value)
+    }
+
+    pub(super) fn young_until(&self) -> &AtomicU64 {
+        &self.0.young_until
     }
 
     pub(crate) fn detours(&self) -> &AtomicU64 {

@@ -11,7 +11,7 @@ use super::recall::Recall;
 use crate::ShardId;
 use crate::disk::Files;
 use crate::format::Name;
-use crate::table::{Access, Cache, Reader};
+use crate::table::{Access, Cache, Reader, TableMeta};
 
 /// Each read has the logs kept indexed while they grow by this much more. So a few stray reads, as a
 /// leader gets when its followers stall for a moment, do not make it index them all.
@@ -37,9 +37,10 @@ pub struct Forest {
     withheld: AtomicU64,
     /// The part that is held elsewhere, and comes out of the cache.
     lent: AtomicU64,
-    /// Bytes in all tables, and how many the kernel's cache would be of use for.
+    /// Bytes in all tables.
     tables: AtomicU64,
-    most_buffered: u64,
+    /// The memory that is left for the kernel's cache.
+    left: u64,
     cache: Cache,
     recall: Recall,
     shelves: Shelves,
@@ -81,7 +82,7 @@ impl Forest {
             withheld: 0.into(),
             lent: 0.into(),
             tables: 0.into(),
-            most_buffered: left.saturating_mul(BUFFERED_MULTIPLE),
+            left,
             cache,
             recall: Recall::new(memory / 6),
             shelves: Shelves::new(memory / PAGES_SHARE),
@@ -197,9 +198,14 @@ impl Forest {
     pub fn count_tables(&self, added: u64, removed: u64) {
         let change = added.wrapping_sub(removed);
         let tables = self.tables.fetch_add(change, Ordering::Relaxed).wrapping_add(change);
-        self.cache.is_direct.store(tables > self.most_buffered, Ordering::Relaxed);
-        let most = self.most_buffered.max(self.memory.saturating_mul(OUTGROWN_MULTIPLE));
+        let most_buffered = self.left.saturating_mul(BUFFERED_MULTIPLE);
+        self.cache.is_direct.store(tables > most_buffered, Ordering::Relaxed);
+        let most = most_buffered.max(self.memory.saturating_mul(OUTGROWN_MULTIPLE));
         self.cache.is_outgrown.store(tables > most, Ordering::Relaxed);
+    }
+
+    pub(super) fn note_written(&self, table: &TableMeta) {
+        self.cache.note_written(table, self.left);
     }
 
     /// The store's files.

@@ -97,6 +97,7 @@ impl Output<'_> {
         let written = written.and_then(|end| {
             let table = writer.finish(&end)?;
             table.as_ref().map_or(Ok(()), |table| (self.wrote)(table.size))?;
+            table.iter().for_each(|table| forest.note_written(table));
             Ok((table, end))
         });
         if written.is_err() {

@@ -397,3 +397,18 @@ fn counters_among_messages_are_read_from_one_block_and_leave_with_their_keys() {
     assert_eq!(copies(&rig), 0);
     check(&rig);
 }
+
+#[test]
+fn in_an_outgrown_store_a_scan_counts_a_detour_to_each_further_run_that_it_opens() {
+    for (claimed_bytes, expected) in [(0, [0; 4]), (1 << 60, [0, 0, 1, 0])] {
+        let mut rig = Rig::new(1 << 22, 1 << 20);
+        rig.forest.count_tables(claimed_bytes, 0);
+        for (run, chat) in (0..).zip([0, 0, 1, 0]) {
+            rig.put_all((10 * run..10 * (run + 1)).map(|id| message(chat, id)));
+            rig.flush(rig.last());
+        }
+        let scan = Scan::prefix(SHARD, prefix(0)).reverse().limit(15);
+        rig.tree.scan(&rig.forest, &scan, rig.last(), Reach::Disk).unwrap();
+        assert_eq!(Vec::from_iter(rig.tree.tables().0.runs().iter().map(Run::detours)), expected);
+    }
+}

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::catalog::{LogFile, ShardState};
+use crate::disk::Way;
 
 /// Runs `read` on a ring, on a tree with the rig's tables and none of its log.
 fn on_ring<T: 'static>(rig: &Rig, read: impl FnOnce(&Tree, &Forest) -> T + 'static) -> T {
@@ -37,6 +38,18 @@ fn guides_that_were_fetched_ahead_leave_a_get_one_block_which_is_cached_at_its_s
         rig.forest.block_reads() - before
     });
     assert_eq!(blocks[1..], [1, 1, 0]);
+}
+
+#[test]
+fn an_outgrown_store_reads_only_its_newest_tables_through_the_kernels_cache() {
+    let rig = outgrown();
+    let (cache, tables) = (rig.forest.reader(SHARD, Access::Ring).cache, rig.tree.tables().0);
+    let ways = || Vec::from_iter(tables.tables().map(|table| cache.way_to(table)));
+    assert_eq!(ways(), [Way::Buffered; 3]);
+    let newest = &tables.runs()[0].tables[0];
+    let size = rig.forest.files().disk().memory() - rig.forest.memory() - newest.size - 1;
+    rig.forest.note_written(&TableMeta { size, pins: <_>::default(), ..newest.clone() });
+    assert_eq!(ways(), [Way::Buffered, Way::Direct, Way::Direct]);
 }
 
 #[test]
