@@ -55,6 +55,8 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [callers-threads](reads/callers-threads.md) | Threads for callers apart from Raft's, and followers that are swamped |
 | [turns-of-a-thread](reads/turns-of-a-thread.md) | What a node does for a thousand callers' lone requests, above the transport |
 | [beyond-memory](reads/beyond-memory.md) | Reads and commits with far more data than memory |
+| [merges-for-scans](reads/merges-for-scans.md) | Five reads a commit at 20 GB: merges that scans pay for, and new tables in the kernel's cache |
+| [busy-streams](reads/busy-streams.md) | The cliff behind reads that waited a second, and what a burst's reads wait for |
 | [reads-beside-commits](reads/reads-beside-commits.md) | Read threads, and which copy answers a read |
 | [feeds](reads/feeds.md) | Reading history once for thousands of feeds |
 | [lagging-feeds](reads/lagging-feeds.md) | Reading it once for those that are behind, too |
@@ -268,6 +270,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 |---|---|---|
 | [beside-the-node.patch](patches/beside-the-node.patch) | `ce9a70f` | beside-the-node |
 | [client-wakeups.patch](patches/client-wakeups.patch) | `0979e21` | lone-requests |
+| [busy-streams.patch](patches/busy-streams.patch) | `6e465011` | busy-streams, merges-for-scans |
 | [confirm-as-recovery.patch](patches/confirm-as-recovery.patch) | `0d1df4e` | confirm-as-recovery |
 | [compaction.patch](patches/compaction.patch) | `b6eace5` | compaction |
 | [windows.patch](patches/windows.patch) | `ef0a97e` | windows |
