@@ -23,9 +23,9 @@ These are kills of a forged store of 2 TB under 30,000 commits/s and 150,000 rea
 | Background work rests | 6, 2 | 938,000, 593,000 |
 | Both | 3, 3 | 810,000, 833,000 |
 
-So that gains a second at most, and **on those cores the bug did not show at all.** On two cores of a crowded machine, at 20,000 commits/s, it took 4 and 5 s with no rest, and 8 and 7 with the read threads' alone.
+So that gains a second at most, and **on those cores the bug did not show at all.** On two cores of a crowded machine, at 20,000 commits/s, it took 4 and 5 s with no rest, and 8 and 8 with the read threads' alone.
 In a profile of those, the read threads had a tenth of the cores, and the first checkpoint up to a third. Both rests together were only run there at lower rates, where they saved up to a second of two or three.
 
-**What stands in the way.** A node catches up at only 45,000 to 69,000 commits/s on four cores, even with no other work, so slower cores have no slack at 25,000. A cure needs cheaper cold counters.
+**What stands in the way.** A node catches up at only 45,000 to 69,000 commits/s on four cores, even while the others rest, so slower cores have no slack at 25,000. A cure needs cheaper cold counters.
 
 **Test.** `stuck/large-node-stays-behind-after-a-crash`. It needs the forged store, so CI skips it.

@@ -34,13 +34,13 @@ Reads' p99 in ms, for `2:archive:25000:plain:1GiB:few` over 42 s, in two runs.
 | | | Verdict |
 |---|---|---|
 | 0.6.0 | 1,212, 260 | |
-| With [rounds for all of a thread's streams](../commits/thousand-clients.md), as in all below | Refused, 408 | |
+| With [rounds for all of a thread's streams](turns-of-a-thread.md), as in all below | Refused, 408 | |
 | No placing of threads | 860, 811 | We had suspected it, and a low thread that holds a lock. Wrong |
 | Flushes rest while reads wait 2 ms for a thread | 852, 367 | No |
 | The read thread gets short slices | 524, refused | No |
 | Two read threads | 17, 404 | It widens the read threads' share, which commits pay for |
 | **Up to 1,024 are tried at hand** | **17, 24** | Commits' p99 fell too, from 37 and 16 to 11 and 10 |
-| That, with the rests and the slices | 639, 13 | A higher cliff is still one. In the first, a message had 273 queries, and a round several |
+| That, with the rests and the slices | 639, 13 | A higher cliff is still one. In the first, slow messages had 273 queries each, so rounds probably passed it |
 
 **Chosen: no cliff.** A follower tries the first 256 of a stream's round where they arrive, and hands over only the others. That is a round of 11 ms at the top of a swing.
 A leader and a lone node keep the old rule, since their callers' threads also carry commits.

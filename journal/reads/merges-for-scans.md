@@ -6,13 +6,13 @@ No real store beyond memory had carried five reads a commit. At 20 GB on 95 MiB,
 
 ## The benchmark's own faults
 
-It still read as a node of 0.1.0 did, on 64 blocking threads. It now has three rings of 128 reads, as a node of four cores and 8 GiB does.
+It still read as a node did before the rings, on 64 blocking threads. It now has three rings of 128 reads, as a node of four cores and 8 GiB does.
 And `capped.sh` fills the machine, which the store cannot see, so it never counted as outgrown. The script now says what it has left.
 
 ## Where the time goes
 
 A read fetched 0.75 to 0.97 blocks, and nearly all are the scans': **the latest 20 of a conversation took 8.2,** on a store of 6 GB with 28 MiB. Those messages are spread over up to twenty flushes, which [windows](../storage/windows.md) leave unmerged to save writes.
-That was chosen for one cold scan in twenty commits, and this load has one in two. It asked for 95,000 requests a second, and the disk gave about 60,000.
+That was chosen for one cold scan in twenty commits, and this load has one in two. It asked for 95,000 requests a second, and got about 60,000.
 
 ## Options
 
