@@ -692,7 +692,7 @@ so a bug that touches two areas stands under only one.
 - [1861](1861-mirrors-of-many-chats-use-up-the-descriptors.md) A mirror for each chat used up its process's descriptors
 - [1898](1898-namesake-stops-a-commit-whose-since-shows-it-is-new.md) A namesake stops a commit whose `since` shows that it is new
 
-## Moves and retirement (78)
+## Moves and retirement (79)
 
 - [113](113-moved-lone-node-loses-commits.md) The manual's move of a lone node lost commits
 - [320](320-unreadable-map-revives-a-superseded-node.md) A passing read error of the map revived a superseded node
@@ -772,6 +772,7 @@ so a bug that touches two areas stands under only one.
 - [1795](1795-many-holds-and-a-move-stall-other-groups.md) With many holds, a move stalled a partition's other groups
 - [1907](1907-deleting-timed-keys-in-a-move-deposes-leaders-without-end.md) One commit that deleted many timed keys in a move deposed the target's leaders without end
 - [1941](1941-script-asks-before-names-take-their-room.md) A script asks before moved names take their room
+- [1950](1950-moved-groups-commits-wait-for-its-silent-old-partition.md) A moved group's commit ended unknown if its old partition had fallen silent
 
 ## Retries (67)
 

@@ -20,6 +20,9 @@ use crate::spread::REPLICAS;
 use crate::succession::{Vigils, successor};
 use crate::{Error, Result};
 
+/// How long a leader has to say that it still leads. A successor or a new connection is found sooner.
+const CONFIRMED_IN: Duration = Duration::from_secs(1);
+
 /// A node that a search found.
 #[derive(Clone)]
 pub(crate) struct Node {
@@ -249,6 +252,17 @@ impl Route {
         if info.role() == pb::Role::Leader && info.addr == addr {
             *self.lead.lock() = Some((addr, info, Instant::now()));
         }
+    }
+
+    /// Whether `node` answers, and leads as it did. This also learns the store's `seq`, which is the
+    /// `since` of new commits.
+    pub async fn still_leads(&self, node: &Node) -> bool {
+        let fleet = &self.fleet;
+        let limit = (CONFIRMED_IN + 2 * fleet.pace.round_trip()).min(fleet.config.timeout / 4);
+        let Some(Ok(info)) = within(limit, fleet.locate(&node.addr)).await else { return false };
+        (info.role(), info.term, info.fence) == (pb::Role::Leader, node.info.term, node.info.fence)
+            && self.includes(&info)
+            && self.learn(&Node { info, ..node.clone() }).is_ok()
     }
 
     /// Finds a node on a new connection, if the old one to `node` is dead. A firewall may drop one

@@ -199,6 +199,7 @@ impl Traffic for Commits {
     const LONGEST_HOLD: Duration = Duration::from_millis(5);
     // The new certificate may lack the role to ask how they ended.
     const DRAINS: bool = true;
+    const CONFIRMS: bool = true;
 
     fn task(&self, route: &Route) -> Option<Task> {
         // Only once for each leader, or two runs that are both alive would never let each other commit.

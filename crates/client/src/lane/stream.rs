@@ -70,7 +70,7 @@ impl<T: Traffic> Pump<T> {
         let call = Call::open(&node.line, self.traffic.task(route));
         let (tick, gathering) = (pin!(Fuse::terminated()), pin!(Fuse::terminated()));
         let mut stream = Stream {
-            watch: Watch::new(route, node, self.want),
+            watch: Watch::new(route, node, self.want, T::CONFIRMS),
             pump: self,
             route,
             node,
@@ -111,6 +111,7 @@ impl<T: Traffic> Stream<'_, T> {
             self.check_on_late()?;
         }
         match self.watch.poll_alarm(cx) {
+            Poll::Ready(Alarm::Confirmed) => Continue(true),
             Poll::Ready(Alarm::LeaseEnded) => Break(Left::Freely),
             Poll::Ready(Alarm::Rival(found)) => Break(found.map_or_else(Left::Failed, Left::For)),
             Poll::Pending => Continue(
@@ -154,7 +155,7 @@ impl<T: Traffic> Stream<'_, T> {
 
     /// Sends one batch, if there is one and room for it.
     fn send(&mut self, cx: &mut Context) -> bool {
-        let is_open = self.fault.is_none() && !self.watch.is_outdated();
+        let is_open = self.fault.is_none() && self.watch.may_send();
         if !(is_open && self.pump.may_send(self.route) && self.call.poll_ready(cx).is_ready()) {
             return false;
         }

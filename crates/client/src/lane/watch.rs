@@ -24,14 +24,18 @@ const LEASE: Duration = Duration::from_secs(5);
 const NEAREST_LEASE: Duration = Duration::from_secs(60);
 /// After so long a pause, a silence may mean that only the connection is dead.
 const DORMANT_AFTER: Duration = Duration::from_secs(25);
-/// After so long a one, the next request begins with a search. That learns the store's `seq`, and a
-/// store cannot judge a commit whose `since` is tens of thousands of clients' names behind.
-const DATED_AFTER: Duration = Duration::from_secs(600);
+/// After so long a one, commits wait until the node has said that it still leads. One that was sent
+/// to a silent partition could end only as unknown, also if its group has long since moved.
+const DOUBTED_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Watch<'a> {
     route: &'a Arc<Route>,
     node: &'a Node,
     want: Want,
+    /// See [`Traffic::CONFIRMS`](super::Traffic::CONFIRMS).
+    confirms: bool,
+    /// Nothing may be sent until this has said yes.
+    confirmation: Option<BoxFuture<'a, bool>>,
     heard: Instant,
     ticked: Instant,
     /// For how much of the node's silence this side has stood still.
@@ -51,12 +55,13 @@ pub(super) struct Watch<'a> {
 }
 
 pub(super) enum Alarm {
+    Confirmed,
     LeaseEnded,
     Rival(Result<Box<Node>>),
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(route: &'a Arc<Route>, node: &'a Node, want: Want) -> Self {
+    pub fn new(route: &'a Arc<Route>, node: &'a Node, want: Want, confirms: bool) -> Self {
         let (now, usage) = (Instant::now(), route.fleet.connections.usage(&node.addr));
         let lease = match want {
             Want::Nearest { .. } => Some(NEAREST_LEASE),
@@ -66,6 +71,8 @@ impl<'a> Watch<'a> {
             route,
             node,
             want,
+            confirms,
+            confirmation: None,
             heard: now,
             ticked: now,
             stalled: Duration::ZERO,
@@ -83,6 +90,15 @@ impl<'a> Watch<'a> {
     pub fn poll_alarm(&mut self, cx: &mut Context) -> Poll<Alarm> {
         if let Some(Poll::Ready(found)) = self.rival.as_mut().map(|it| it.as_mut().poll(cx)) {
             return Poll::Ready(Alarm::Rival(found.map(Box::new)));
+        }
+        if let Some(Poll::Ready(leads)) = self.confirmation.as_mut().map(|it| it.as_mut().poll(cx))
+        {
+            self.confirmation = None;
+            if !leads {
+                return Poll::Ready(Alarm::LeaseEnded);
+            }
+            self.note_answer(Instant::now());
+            return Poll::Ready(Alarm::Confirmed);
         }
         let has_ended = self.lease.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready())
             || self.idle && self.let_go.as_mut().poll(cx).is_ready();
@@ -108,10 +124,13 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// Whether the stream has the role of a replaced certificate, or has been idle for too long, as of
-    /// the last tick or idle spell.
+    /// Whether the stream has the role of a replaced certificate, as of the last tick or idle spell.
     pub fn is_outdated(&self) -> bool {
         self.is_outdated
+    }
+
+    pub fn may_send(&self) -> bool {
+        !self.is_outdated && self.confirmation.is_none()
     }
 
     /// How long the node has left its requests without any answer.
@@ -130,7 +149,9 @@ impl<'a> Watch<'a> {
     /// The first after none. A node's silence counts only from when there was something to answer.
     pub fn note_request(&mut self, now: Instant) {
         self.was_dormant |= now - self.heard >= DORMANT_AFTER;
-        self.is_outdated |= now - self.heard >= DATED_AFTER;
+        if self.confirms && now - self.heard >= DOUBTED_AFTER && self.confirmation.is_none() {
+            self.confirmation = Some(Box::pin(self.route.still_leads(self.node)));
+        }
         self.idle = false;
         self.count_from(now);
         self.compare_certificates(now);

@@ -119,7 +119,7 @@ async fn a_client_outlives_its_one_node_from_its_first_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_after_a_pause_needs_no_dial_no_stream_and_no_question() {
+async fn a_commit_after_a_pause_needs_one_question_and_no_dial_or_stream() {
     let model = Model::start(60, 3).await;
     let client = model.client(&[0]);
     let round = async || {
@@ -132,7 +132,7 @@ async fn a_commit_after_a_pause_needs_no_dial_no_stream_and_no_question() {
     };
     let (first, second) = (round().await, round().await);
     assert_eq!(second[0], first[0]);
-    assert!(second[1] - first[1] <= 4 * 3, "each that it follows is polled in 20 s");
+    assert!(second[1] - first[1] <= 60 + 4 * 3, "each of four places is polled in 20 s");
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,4 +149,12 @@ async fn a_connection_that_was_dropped_while_idle_is_replaced_before_a_ping_coul
     sleep(2 * SECOND).await;
     assert_eq!(model.counts()[1].streams, before.streams + 1);
     outcome.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_after_a_pause_is_not_sent_to_a_partition_that_has_fallen_silent() {
+    let (model, client, leader) = in_use(2).await;
+    sleep(6 * SECOND).await;
+    model.make(leader..=leader + 2, Health::Silent).await;
+    assert_eq!(commit(&client, 1).await.unwrap_err().kind(), "refused");
 }
