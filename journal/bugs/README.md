@@ -415,7 +415,7 @@ so a bug that touches two areas stands under only one.
 - [1938](1938-loaded-equal-value-goes-with-another-lifes-timer.md) `load --overwrite` leaves a value with the shorter timer of another life of its key, if that life has an equal value
 - [1940](1940-gateways-of-two-releases-disagree-on-a-repeat.md) Across the upgrade, the repeat of a commit with a moved timer is still called another, at an old gateway or under an `id`
 
-## Certificates and audit (32)
+## Certificates and audit (33)
 
 - [25](025-role-outlives-its-authority.md) A connection kept its role after its authority was removed
 - [129](129-certs-overwrites-the-key.md) `certs` overwrote the authority's key
@@ -449,6 +449,7 @@ so a bug that touches two areas stands under only one.
 - [1830](1830-limited-certificate-cannot-make-an-identity.md) A limited certificate could not make an identity for its own group
 - [1835](1835-audit-log-quotes-a-whole-pattern.md) The audit log quoted a rule's whole pattern
 - [1876](1876-refused-commit-applies-once-its-sender-has-a-limited-certificate.md) A refused commit applied once its sender had a limited certificate
+- [1949](1949-keyed-commits-stall-for-good-after-a-quiet-spell-under-tls.md) With TLS, keyed commits failed for good after a quiet half minute
 
 ## Forced recoveries and old disks (102)
 

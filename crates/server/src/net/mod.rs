@@ -113,7 +113,6 @@ impl Front {
                 let end = tokio::select! {
                     end = connection => end,
                     () = caller.outstays() => Err("too many connections".into()),
-                    () = caller.who.rest().dismissed() => Err("a keyed commit may be too old".into()),
                     () = front.cut.cancelled() => Ok(()),
                 };
                 if let Err(error) = end {
@@ -225,7 +224,10 @@ impl Front {
         let driver =
             connection.drive(move |opened| direct::serve(opened, |it| front.dispatch(it, &terms)));
         let driver = AbortOnDropHandle::new(tokio::spawn(Awake::during(driver)));
-        self.serve_http2(http2, greeting, &caller, Some(&connection)).await?;
+        tokio::select! {
+            end = self.serve_http2(http2, greeting, &caller, Some(&connection)) => end?,
+            () = caller.who.rest().dismissed() => return Err("a keyed commit may be too old".into()),
+        }
         // Direct calls still give their last answers.
         if self.service.stopping.is_cancelled() {
             driver.await??;

@@ -116,10 +116,16 @@ async fn each_connection_finds_out_for_itself_whether_its_streams_can_be_direct(
     }
 }
 
-/// A plain store calls a keyed commit invalid, which shows that the node has let it through.
 #[tokio::test]
 async fn a_connection_that_has_gone_unpinged_carries_no_keyed_commit() {
-    let rig = Rig::start().await;
+    let certs = tempfile::tempdir().unwrap();
+    let files = Authority::open(certs.path()).unwrap().issue(Access::Peer, &["127.0.0.1".into()]);
+    join_all([None, Some(Tls::load(files.unwrap()).unwrap())].map(rest_and_send_keys)).await;
+}
+
+/// A plain store calls a keyed commit invalid, which shows that the node has let it through.
+async fn rest_and_send_keys(tls: Option<Tls>) {
+    let rig = Rig::with(Config { tls: tls.clone(), ..loopback() }).await;
     let (plain, keyed) = (numbered(0), numbered(0).when(0, "key", Expect::Once("".into())));
     let ask = async |call: &mut Call<EncodedBatch>, commit: &Commit| {
         let mut commit = Some(commit.clone());
@@ -131,8 +137,10 @@ async fn a_connection_that_has_gone_unpinged_carries_no_keyed_commit() {
         });
         answer.await.unwrap().map(drop).map_err(|status| status.code())
     };
-    let line = Line::dial(&rig.node().addr().to_string(), None, &<_>::default()).unwrap();
-    let (mut rests, mut has_keys) = (Call::open(&line, None), rig.call());
+    let dial =
+        || Line::dial(&rig.node().addr().to_string(), tls.as_ref(), &<_>::default()).unwrap();
+    let line = dial();
+    let (mut rests, mut has_keys) = (Call::open(&line, None), Call::open(&dial(), None));
     assert_eq!(ask(&mut rests, &plain).await, Ok(()));
     assert_eq!(ask(&mut has_keys, &keyed).await, Ok(()));
     let received = line.received();
