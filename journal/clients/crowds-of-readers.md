@@ -44,4 +44,6 @@ What followed at full size was the trouble: two nodes must carry all reads. Thes
 | `eedb0c75` | 8,447 | 320, 401, 545, 387, 485, 684 ms | 1,417 ms |
 | `6e465011`, which also has direct calls | None | 189, 30, 16, 15, 20, 25 ms | 938 ms |
 
-Neither held there, before the kill or after it. [thousand-clients](../commits/thousand-clients.md) has the quiet machine's runs.
+Neither held there, before the kill or after it.
+
+On the quiet machine, with all of the rules, nothing failed and the longest wait was 174 ms, against 0.6.0's 950. But **it does not hold again** while the node stays dead: two copies are 84% busy, with p99s of 11 to 19 ms for commits and 11 to 17 for reads. We think that takes cheaper reads or more cores. No other share for the leader was tried there. See [thousand-clients](../commits/thousand-clients.md).

@@ -52,6 +52,19 @@ Two ways to wake less were built. They are in [client-wakeups.patch](../patches/
 | A thread outside the runtime polls an idle stream itself, and so sends its own read | 40.4, 25.1, 36.3, 43.7, against 32.7, 26.6, 33.4, 41.2 |
 | The runtime's threads sleep out a turn of 300 µs, as a node's do | 33.8 against 41.2. In turn: 33.1 and 30.5, against 47.1 and 38.3 |
 
+On the quiet machine, at 25,000 commits/s from 1,000 clients in ten processes, with single runs of the two:
+
+| | A client's µs for a request | Commits' median; the median second's p99, ms |
+|---|---|---|
+| The floor, which encodes and checks nothing | 21 | 2.8; 3.6 |
+| `eedb0c75`, whose slow nodes let requests share messages | 68–71 | 15–25; its p99 is 264–317 |
+| **Chosen** | **50–55** | 4.7–4.9; 7.2–8.3 |
+| From the caller's thread | 52 | 4.6; 6.8 |
+| Turns | 42 | 5.4; 8.4 |
+| Both | 46 | 5.7; 10.0 |
+
+**So the cost fell by a quarter, and the aim was a half.** That would be 35 µs, and the kernel alone has 61% of the runtime's thread. A quarter of the old cost is below the floor.
+
 **Sending from the caller's thread** only moved the cost there. It would also put a system call on Node.js's loop and under Python's lock, and split each burst of reads in two.
 
-**Turns** save a fifth, and add up to 0.3 ms each way to every wait. They are the runtime's policy, so a Rust program would not get them from the library, and at a real server's rate there are few wakeups left to save. They would mostly have improved our own benchmark.
+**Turns** save a fifth, and add 0.7 ms to the median, where the main job holds by about 1 ms. They are the runtime's policy, so a Rust program would not get them from the library, and at a real server's rate there are few wakeups left to save. They would mostly have improved our own benchmark.
