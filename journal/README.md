@@ -307,6 +307,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | [order-for-scans.patch](patches/order-for-scans.patch) | `edadb8cb` | busy-batches |
 | [waits.patch](patches/waits.patch) | `ae6f7b61` | waits |
 | [refuse-a-replaced-survivor.patch](patches/refuse-a-replaced-survivor.patch) | `eedb0c75` | bug 1894 |
+| [turns.patch](patches/turns.patch) | `846b60cd` | turns-of-a-thread |
 | [rootless-entries.patch](patches/rootless-entries.patch) | `a6097cd` | replication-speed |
 
 ## Probes: `probes/`

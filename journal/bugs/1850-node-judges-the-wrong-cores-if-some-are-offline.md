@@ -12,3 +12,4 @@ Found by: a tester of 0.6.0
 **Fix.** `placement/machine.rs` reads the number in each `cpuN` line, and gives the times by it. `Totals::read` in `cluster/core_watch.rs`, which decides whether a leader is starved, had the same mistake and now uses the same code. It costs nothing.
 
 **Test.** `a_core_is_found_by_its_number_though_others_are_offline`, and the script `promise/node-judges-the-wrong-cores-if-some-are-offline`, which needs four quiet cores.
+The machine was too busy for placement to start, so the script was run with the node's own cores mocked in `/proc/stat` too. It showed the fault before the change, and held after.

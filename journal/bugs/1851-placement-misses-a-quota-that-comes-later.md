@@ -16,3 +16,4 @@ Found by: a tester of 0.6.0
 **Cost.** A few small files are read twice a second while a node is busy, and seven times a second while a leader is examined. The number of threads still follows the quota at the start.
 
 **Test.** `a_quota_counts_from_when_it_is_set_in_any_group_of_either_version`, and the script `promise/placement-misses-a-quota-that-comes-later`, which needs four quiet cores.
+The machine was too busy for placement to start, so the script was run with the node's own cores mocked in `/proc/stat` too. It showed the fault before the change, and held after.
