@@ -315,3 +315,5 @@ Barriers are now asked for by a thread's rounds, so a test can no longer tell st
 | Nine tests of the node, marked `both_ways!` | Each runs with direct calls and with gRPC, on two threads | Stricter |
 
 The inbox's test polls by hand, and now counts its wakeups too. Three tests of `Spread::stand_in` pass its new arguments, and assert what they did. Nobody else has read these.
+
+`test_a_group_is_found_though_the_partition_that_it_left_is_dead` no longer fetches the map before its seed dies, which hid bug 1770. Nobody else has read this.
