@@ -249,6 +249,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [fleet-0.2.0](figures/fleet-0.2.0.md) | The runs on up to 900 machines that 0.3.0 reported |
 | [thirty-machines](figures/thirty-machines.md) | Whether 0.4.0's gains survive a real network |
 | [fleet](figures/fleet.md) | Testing hundreds of machines |
+| [figures-0.6.0](figures/figures-0.6.0.md) | The measurements that 0.6.0's manual had, with few clients |
 | [figures-0.4.0](figures/figures-0.4.0.md) | What 0.4.0 measured on one machine, against 0.3.0 and the first version |
 | [figures-0.2.0](figures/figures-0.2.0.md) | What 0.2.0 measured on one machine, and what its gains cost |
 | [figures-0.1.0](figures/figures-0.1.0.md) | The measurements that the first release's manual had |

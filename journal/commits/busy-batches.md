@@ -20,7 +20,7 @@ The first run's generator was 1.6 ms late at p99. The *bar* is how many waiting 
 **Not taken.** On one core at 25,000/s a leader took 26.2 µs a commit. With frames of 1 MB between peers it took 26.0, with half as many messages from clients 24.9, and with both and a gap of 3 ms 23.8.
 The median second's p99 was 6.6 to 7.4 in all. Large frames would hide a slow link's progress, and the others add to a light load's waits.
 
-**As built,** with a bar of 64 and with that time's changes to reads, [three runs](../../docs/performance.md#the-production-setting) had median seconds of 10.4, 12.4 and 15.1, and the build before all of it 27.5 and 9.9.
+**As built,** with a bar of 64 and with that time's changes to reads, [three runs](../figures/figures-0.6.0.md#the-production-setting) had median seconds of 10.4, 12.4 and 15.1, and the build before all of it 27.5 and 9.9.
 So on two cores no gain is shown, and the rule was not timed by itself. One run with no thread for callers had 10.5, and its leader took 36.8 µs against 39.5 to 40.8. Try that next, with the bar of 256 and the patch below.
 
 ## Keys in order only for scans

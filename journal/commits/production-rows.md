@@ -127,7 +127,7 @@ At 100,000/s on four cores, one run of 25 s had a p99 of 96 ms.
 
 ## Where it ended
 
-[Cores that are shared out](cores.md), the calmer end of a checkpoint and cheaper reads came next. [Three runs each](../../docs/performance.md#the-production-setting) of `be9440ec` had all of them, on another machine and for longer, so they do not tell the changes apart.
+[Cores that are shared out](cores.md), the calmer end of a checkpoint and cheaper reads came next. [Three runs each](../figures/figures-0.6.0.md#the-production-setting) of `be9440ec` had all of them, on another machine and for longer, so they do not tell the changes apart.
 
 | | 1 core, 25,000/s | 2 cores, 40,000/s | 4 cores, 75,000/s |
 |---|---|---|---|

@@ -31,7 +31,7 @@ One timer for each key costs more bytes than one for each commit, but it keeps e
 
 ## Cost
 
-[The figures](../../docs/performance.md#timers) miss two targets. At 80% of the rate the tail is longer than without timers, and a flood has seconds with a p99 far over 20 ms.
+[The figures](../figures/figures-0.6.0.md#timers) miss two targets. At 80% of the rate the tail is longer than without timers, and a flood has seconds with a p99 far over 20 ms.
 Those came 5 and 10 to 12 s into each flood, and the guess of flushes was wrong. A flood in one group ends at 256 timers a round trip, so a million took more than 25 s.
 Those who use no timers were not shown to pay under 1%: three runs at 2,000 commits a second on a busy machine gave the leader 265, 279 and 292 µs a commit before, and 282, 283 and 289 after.
 Expiries have no priority over callers' commits, so an overload makes them late, and reads then wait for them. Giving them a way past the queue is the next step.

@@ -91,7 +91,7 @@ In that profile the two nearly cancel, and the gain over the whole run was 0.8 Â
 
 ### Where it ended
 
-[The figures](../../docs/performance.md#chat-traffic) are of `99743d8f` with these changes, in turn with 0.5.0. The [work on cores](../commits/cores.md) landed later.
+[The figures](../figures/figures-0.6.0.md#chat-traffic) are of `99743d8f` with these changes, in turn with 0.5.0. The [work on cores](../commits/cores.md) landed later.
 
 ### What stands in the way
 
