@@ -81,3 +81,36 @@ At a node the largest function is the kernel's waking of another core, with 7 to
 - **Making a request and checking its answer is cheap already.** With few clients, that thread takes 6.2 µs for a request, with the client's `submit`. Its other 17 µs among 1,000 clients are for waking itself and the client's thread, and for cold memory. So we left the making alone.
 - **The number of processes does matter.** On `41dc9a44`, ten took 66 µs for a request where twenty took 85, and the follower 41 for a read in place of 44. A thread that is mostly idle has to be woken for each answer.
   An application server makes 45,000 requests a second, so ten processes of 15,000 are nearer to it. Ten is now the default for this row, and a run is marked if any thread of theirs is 90% busy.
+
+## Step by step
+
+Each row is the whole of a build, under its own client. The first two had 20 generators and the others ten, on another machine of that kind.
+
+| | Seconds | Commits' p99 | Reads' p99 | A follower's µs a commit | … in its callers' threads, for a read | A client's µs |
+|---|---|---|---|---|---|---|
+| `eedb0c75` | 40, 30, 30 | 340, 334, 401† | 221, 203, 236† | 117–120 | 32 | 90–95 |
+| `41dc9a44`: callers on all four cores, in rounds | 40, 30, 30 | 29, 41, 47 | 49, 59, 86 | 146–152 | 44 | 84–86 |
+| `eedb0c75` again | 20 each | 297, 303, 313 | 173, 168, 171 | 118 | 32 | 68–71 |
+| 0.6.0 | 20 each | 317, 297, 264 | 175, 172, 163 | 118 | 32 | 69–70 |
+| The nodes of `0979e21d`, under 0.6.0's client, and so with no direct calls | 15 | 13.6 | 32 | 137 | 40 | 67 |
+| **`0979e21d`** | 40, 15, 30 | 9.5†, 8.5, 9.4 | 10.6†, 10.0, 9.6 | 120–125 | 34–35 | 50–55 |
+| The floor | 12 | 3.6 | 1.8 | 70 | 24 | 21 |
+
+† The generators were late, or the host withheld cores.
+
+**The CPU for a read rose as the waits fell.** The first build's 32 µs are not those of a lone read: its threads were full, so reads queued and shared messages. At 12,500/s, where fewer do, it took 62.
+
+These switches were timed on `0979e21d`, in single runs of 15 s. The same build with none had a median second's p99 of 7.2 to 8.3, so only the longer turn and the client's turns are beyond the noise.
+
+| | Median | p99, and the median second's | Reads' p99 | A follower's µs a read | A client's µs |
+|---|---|---|---|---|---|
+| A node's turns last 600 µs, and not 300† | 5.3 | 10.6, 8.3 | 11.6 | 34 | 54 |
+| … and a commit's reply cuts the pause short† | 5.4 | 15.3, 8.4 | 19.5 | 33 | 56 |
+| No turns | 4.6 | 9.3, 8.0 | 10.6 | 35 | 56 |
+| Three threads for callers, and not four† | 4.7 | 11.5, 7.6 | 12.5 | 33 | 51 |
+| Crowded callers' threads keep their short slices | 4.6 | 9.2, 6.8 | 9.5 | 33 | 45 |
+| A client sends a lone read from its caller's thread | 4.6 | 9.4, 6.8 | 11.1 | 35 | 52 |
+| A client's threads work in turns of 300 µs | 5.4 | 9.3, 8.4 | 8.3 | 29 | 42 |
+| Both of those† | 5.7 | 10.9, 10.0 | 9.8 | 30 | 46 |
+
+The client's turns lower the node's figure because on loopback the node pays for waking the client. So about 5 µs of a follower's 35, and probably of the floor's 24, would be the client machine's on a real network.

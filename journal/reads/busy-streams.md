@@ -25,7 +25,7 @@ The limit of a read's wait is one barrier, which is about a commit's sync and tw
 On a follower of 0.6.0, second by second, the callers' thread then fell from 0.4 of a core to 0.1, while the read thread ran for 0.35 and waited for a core for the rest. Rounds stayed long on such cores, and so the follower stayed that way for seconds.
 The scans, imports and deleted keys are not the cause. The read thread's profile was flat, with indexing the log first, at 7%.
 
-So it is no regression in the engine. Whether 0.5.0 does better was not shown: its one run here met a crowded machine. It had no callers' thread, and [missed under `history`](../../docs/performance.md#chat-traffic) as well.
+So it is no regression in the engine. Whether 0.5.0 does better was not shown: its one run here met a crowded machine. It had no callers' thread, and [missed under `history`](../figures/figures-0.6.0.md#chat-traffic) as well.
 
 ## Options
 
