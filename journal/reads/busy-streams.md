@@ -58,5 +58,5 @@ A flood now takes some of a follower's callers' threads. Three copies of two cor
 ## Bursts
 
 `4:crowd:25000:few` has nine clients. In runs of 16 s, reads' p99 was 34, 31 and 31 ms with 0.6.0, whose first second had 46 to 49. With the rounds and the direct calls it was 15 and 14, and no switch of ours gained on that: 14 to 23.
-What is left is the barrier, since a read must see the burst's earlier commits. Commits' p99 was 107 to 130, and 22 to 28 in the usual second, [as before](read-heavy-loads.md#what-stands-in-the-way-1).
+What is left is the barrier, since a read must see the burst's earlier commits. Commits' p99 was 107 to 130, and 22 to 28 in the usual second, [as before](read-heavy-loads.md#a-second-round).
 The 71 to 123 ms were not seen on quiet cores. They came from five clients, and four were [too few to send a burst](read-heavy-loads.md#the-table). On crowded cores we saw 89 to 107, with the generator 30 ms late.
