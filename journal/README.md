@@ -206,6 +206,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [crowds](clients/crowds.md) | One budget for searches, waits that follow round trips, and streams that stay |
 | [lone-requests](clients/lone-requests.md) | What a request that travels alone costs its client, above the transport |
 | [crowds-of-readers](clients/crowds-of-readers.md) | Hedges and the choice of a follower, when a thousand clients see the same thing |
+| [crowds-on-many-machines](clients/crowds-on-many-machines.md) | 1,000 clients of 300 partitions, and of a busy one, over a real network |
 | [conveniences](clients/conveniences.md) | Transactions, conflicts' fields, listings and a feed that keeps a copy |
 | [gateway](clients/gateway.md) | HTTP for any language, within a bound on memory |
 | [one-request-fails-alone](clients/one-request-fails-alone.md) | Keeping a request that no node would take out of a shared stream |
