@@ -9,8 +9,8 @@ Found by: the tester of crowds
 
 **Cause.** `Callers::heir` in `crates/replication/src/leader/examination/callers.rs` compares one second's bytes with the highest of late. Chance, or one large value, makes normal traffic look stopped. Two complaints then suffice. `Route::complain` in `crates/client/src/complaint.rs` never checks that the client hears a follower.
 
-**Fix.** A follower counts the callers that complain. The leader stays unless they are over three times as many as those whose commits it still gets. [The decision](../replication/light-partitions.md#how-many-callers-move-a-leader) has the options. That alone passed the script, in both of its forms, with clients that complained as before.
+**Fix.** A follower counts the callers that complain. The leader stays unless they are more than those whose commits it still gets. [The decision](../replication/light-partitions.md#how-many-callers-move-a-leader) has the options. A client also complains only to a follower that answers it promptly.
 
-**Test.** `nor_a_few_callers_beside_one_whose_commits_have_only_become_fewer`, and `promise/lossy-clients-depose-sound-leaders`.
+**Test.** `nor_as_many_callers_as_still_commit_though_their_commits_have_become_fewer`, and `promise/lossy-clients-depose-sound-leaders`.
 
-**Cost.** A leader that one heavy caller has lost keeps its place while a light one still commits there. Callers behind one address count as one. A follower on 0.6.0 tells of one caller, however many complain.
+**Cost.** A leader that one heavy caller has lost keeps its place while a light one still commits there. Plain gRPC callers with one address and one `user-agent` count as one. A follower on 0.6.0 tells of one caller, however many complain.

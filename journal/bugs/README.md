@@ -1052,7 +1052,7 @@ so a bug that touches two areas stands under only one.
 - [1899](1899-catalogue-leader-behind-a-closed-port-never-gives-way.md) The catalogue's leader kept its lead behind a closed port
 - [1930](1930-old-lone-disk-of-a-grown-partition-serves-beside-a-catalogue.md) A lone disk from before `add-catalogue` serves old data and saves a commit that is lost, beside a catalogue that is up, if its partition has since grown
 
-## Replication (59)
+## Replication (61)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
 - [48](048-full-disks-lose-the-leader.md) Three copies on full disks lost their leader for good
@@ -1113,6 +1113,8 @@ so a bug that touches two areas stands under only one.
 - [1880](1880-leader-with-no-lease-cannot-be-forced.md) A leader that could get no lease could not be forced on
 - [1891](1891-leader-that-only-tenants-have-lost-keeps-its-place.md) A leader that only limited certificates have lost keeps its place
 - [1946](1946-lanes-are-not-listed-beside-a-damaged-leader.md) A group's lanes could not be listed while its leader had a damaged table
+- [1947](1947-one-machines-processes-keep-a-lost-leader.md) A leader that most callers had lost kept its place for one machine's processes
+- [1948](1948-leader-that-falls-sick-after-a-follower-keeps-its-place.md) After a follower's slow spell, a light partition's sick leader kept its place
 
 ## Memory and overload (22)
 

@@ -30,13 +30,12 @@ The probes of a partition in use now leave with its heartbeats, so they and thei
 | **A bar that rises with the examinations that use has not paid for** | Chosen. A busy partition, and one on quiet machines, is judged as before |
 
 A use pays for 3 ms, so 330 batches a second pay for all. Each KiB counts too, since an overloaded leader makes few batches, and needs the examination to excuse its disk.
-The bar has no limit. Noise that holds it above a sick leader's waits would also excuse that leader in the accounts, which weigh the followers' threefold.
 
 **A trap.** A wait on one way alone counted as harm even outside an examination, when the followers time nothing to set against it. With long rests between examinations, two noisy followers would have convicted a sound leader. In debt, such waits now count for nothing.
 
 The simulation has one client with a pause of up to 400 ms. *Crowded* is twelve waits of 10 to 30 ms a second on each node. The figures are the median and the longest of 21 seeds, in seconds until another node leads.
 
-| | With no bar | With it |
+| | With no bar | With the first bar |
 |---|---|---|
 | A crowded partition's messages a second | 619 | 246 |
 | Crowded: the leader pauses | 2.3, 4.3 | 2.3, 4.3 |
@@ -47,6 +46,20 @@ The simulation has one client with a pause of up to 400 ms. *Crowded* is twelve 
 | Three busy clients: pauses; starved; stalls; loss; no client reaches it | 2.2; 0.55; 2.3; 1.5; 1.1 at the median | The same |
 
 Disks are weighed by commits and not by probes, so few commits show a stall slowly, with or without the bar.
+
+### A wrong guess: the bar needs no limit
+
+We reasoned that noise which holds the bar above a sick leader's waits would excuse that leader anyway. But the debt outlasts the noise. A tester starved one follower for 40 s, and a leader that then paused for 60 ms in 200 was never found (1948). Each step below was timed with those before it.
+
+| Step | What the simulation showed |
+|---|---|
+| Both ways must pass the bar, so one slow follower runs up no debt. An examination goes on while the accounts *rise*, since that follower has left a credit. A debt fades within seconds once waits end | The tester's case is found. But a starved leader among crowded followers took up to 4.9 s |
+| A leader in debt measures its cores, and starvation needs no bar | 0.55 s at the median, and 0.65 at most. Pauses took 3.3 and 6.2 |
+| Nor does a stall on both ways | Pauses take 2.8 and 4.7, against 2.3 and 4.3 with no bar. The crowded partition sends 155 messages a second |
+| The bar stops at 0.25 s | 197 messages, and 334 at 0.2. Alone it found no more, and is kept for noise that never quite ends |
+| A wait that was let pass begins an examination once the debt is gone | After a spell of both followers the leader is found in 7.0 s, against 15 to over 30. With no bar it is 3.3 |
+
+**Why no bar was low enough.** A heartbeat that a pause has delayed sets the time of the next, so heartbeats fall into step with regular pauses, and their probes miss all but the first. With no bar that first one is enough.
 
 On real nodes, `testing/stress/crowd rehearse --each 6 --clients 21` ran both builds at once, on two shared cores each. An idle node sent 40.3 segments a second before, and 29.5 after. At 7 commits a second for each partition it sent 81 and 65, with its answers to clients that still polled.
 
@@ -63,10 +76,12 @@ Bug 1817: a leader believed complaints once a second's bytes were a quarter of t
 | Option | Verdict |
 |---|---|
 | Count commits in place of bytes | It mends the large value, and not the chance |
-| Stay while more callers commit than complain | Two lossy clients outvote one sound one, and a few light ones a gateway |
+| Only count callers | Two lossy clients outvote one sound one, and a few light ones a gateway |
 | Count any connection that sends something | A health check on the leader's own machine would keep it for ever |
-| **Both: the commits have stopped, and over three callers complain for each that commits** | Chosen. It moves no leader that the old rule kept |
+| **Both: the commits have stopped, and more callers complain than commit** | Chosen. It moves no leader that the old rule kept |
 
-A caller is an IP address with a certificate's subject, as in a node's [shares](../network/shares.md). Those already know when each last committed, so a commit pays nothing for this. Links fail by the machine, and one machine's many connections should not be many votes.
+A caller is a process, as in a node's [shares](../network/shares.md). Those already know when each last committed, so a commit pays nothing for this.
+
+**A mistake.** The first form asked for three to one, and counted complaints by machine, in the belief that shares did so too. A tester showed that two light processes then outvoted six machines (1947).
 
 A caller that stays cut off gets many tries at a chance lull, so the silence that it takes grows from 1 s to 2 while complaints last. A leader that all have lost is left as soon as before: 1.5 s in `stuck/leader-behind-a-closed-port-never-gives-way`.

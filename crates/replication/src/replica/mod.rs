@@ -156,10 +156,10 @@ impl Replica {
         self.examination.attendance = Some(attendance);
     }
 
-    /// Whether the leader is being examined, so that the next two calls are of use.
+    /// Whether the leader is being examined or may have to be, so that the next two calls are of use.
     pub fn is_examining(&self) -> bool {
         match self.leader {
-            Some(_) => self.examination.is_under_way(self.node.now),
+            Some(_) => self.examination.watches_cores(self.node.now),
             None => self.probes.due().is_some(),
         }
     }
@@ -171,7 +171,10 @@ impl Replica {
 
     /// Says what `peer` has been sent in the last [`PACKETS_SPELL`](crate::PACKETS_SPELL).
     pub fn note_packets(&mut self, peer: NodeId, packets: Packets) {
-        self.probes.note_packets(peer, packets);
+        // Outside an examination the followers count no losses to set against the leader's.
+        if self.leader.is_none() || self.examination.is_under_way(self.node.now) {
+            self.probes.note_packets(peer, packets);
+        }
     }
 
     /// Takes one input.

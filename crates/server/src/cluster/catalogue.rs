@@ -16,6 +16,7 @@ use shardroot_store::observer::Origin;
 use shardroot_store::{Commit, Expect, ShardId, Store};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::pool_client::PoolClient;
+use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::pb::{self, ClusterMap, Seat, VotersRequest};
 use shardroot_wire::{Malformed, status_of};
 use tokio::time::sleep;
@@ -130,10 +131,16 @@ pub(super) async fn pass_on(shared: &Shared, call: pb::PoolCall) -> Result<pb::P
     };
     // The catalogue has no clients to say that its leader cannot be reached. Now two nodes have tried.
     let complain = async {
+        // One that is only slow to do what it is asked still says who it is.
+        let greet = |channel| async {
+            StoreClient::new(channel).locate(pb::LocateRequest::default()).await
+        };
         sleep(HEAD_START).await;
         loop {
-            sleep(HEAD_START).await;
-            shared.inbox()?.post(Input::Complaint(leader.to_string(), 0));
+            let greeted = shared.peers.call(&leader, HEAD_START, greet);
+            if tokio::join!(greeted, sleep(HEAD_START)).0.is_err() {
+                shared.inbox()?.post(Input::Complaint(leader.to_string(), 0));
+            }
         }
     };
     tokio::select! {

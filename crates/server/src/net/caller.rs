@@ -1,6 +1,5 @@
 //! The terms of one connection.
 
-use std::hash::Hash;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -8,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hyper::HeaderMap;
-use hyper::header::USER_AGENT;
 use shardroot_wire::direct::Windows;
 use shardroot_wire::{
     CONNECTION_WINDOW, FRAME_BYTES, Grants, PEER_FRAME_BYTES, STREAM_WINDOW, trailers,
@@ -122,18 +120,8 @@ impl Caller {
         Ok(gate)
     }
 
-    /// Names its process. The project's clients put that one's id in `user-agent`.
-    pub fn origin(&self, headers: &HeaderMap) -> impl Hash {
-        // Their library adds its own name, but not to a direct call.
-        let agent = headers.get(USER_AGENT).map(|agent| match agent.to_str() {
-            Ok(text) => text.split_once(" tonic/").map_or(text, |it| it.0).as_bytes(),
-            Err(_) => agent.as_bytes(),
-        });
-        (self.who.origin(), agent)
-    }
-
     pub fn share(&self, shares: &Arc<Shares>, headers: &HeaderMap) -> Share {
-        self.share.get_or_init(|| shares.open(self.origin(headers))).clone()
+        self.share.get_or_init(|| shares.open(self.who.process(headers))).clone()
     }
 
     /// Ends if the connection has to go, and otherwise never.

@@ -286,7 +286,7 @@ impl Front {
                 response
             }
             "/shardroot.v1.Store/ReadStream" => {
-                let origin = self.service.reader(caller.origin(request.headers()));
+                let origin = self.service.reader(caller.who.process(request.headers()));
                 let batches = counted(request, |it| Asked::ReadBatch(it));
                 let (pump, replies) = self.service.read_stream(batches, origin, caller.who.clone());
                 tokio::spawn(pump);

@@ -8,6 +8,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hyper::HeaderMap;
+use hyper::header::USER_AGENT;
 use parking_lot::Mutex;
 use rustls_pki_types::CertificateDer;
 use shardroot_store::{Bytes, Commit, Group, Op, limits};
@@ -137,9 +139,14 @@ impl Who {
         self.0.from
     }
 
-    /// What it has in common with the other connections of its program.
-    pub fn origin(&self) -> impl Hash {
-        (self.0.from.ip(), &self.0.subject)
+    /// Names its process. The project's clients put that one's id in `user-agent`.
+    pub fn process(&self, headers: &HeaderMap) -> impl Hash {
+        // Their library adds its own name, but not to a direct call.
+        let agent = headers.get(USER_AGENT).map(|agent| match agent.to_str() {
+            Ok(text) => text.split_once(" tonic/").map_or(text, |it| it.0).as_bytes(),
+            Err(_) => agent.as_bytes(),
+        });
+        (self.0.from.ip(), &self.0.subject, agent)
     }
 
     /// Its address, and its certificate's subject if it has one.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use shardroot_wire::pb;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tonic::Request;
 
 use super::Service;
 use crate::net::Who;
@@ -30,15 +31,17 @@ const INTERREGNUM: Duration = Duration::from_millis(100);
 pub(super) struct Mirror(Mutex<Option<watch::Sender<pb::NodeInfo>>>);
 
 impl Service {
-    pub(super) async fn locate(
-        self: &Arc<Self>,
-        request: pb::LocateRequest,
-        who: &Who,
-    ) -> pb::NodeInfo {
-        // No node can check a complaint, and an election ends every tenant's `born`.
-        if !request.unreached.is_empty() && who.may_write_all() {
-            self.replica.hear_complaint(request.unreached, self.shares.number_of(who.origin()));
+    /// No node can check a complaint, and an election ends every tenant's `born`.
+    pub(super) fn pass_complaint_on(&self, request: &Request<pb::LocateRequest>) {
+        let (who, unreached) = (Who::of(request), &request.get_ref().unreached);
+        if !unreached.is_empty() && who.may_write_all() {
+            // The leader weighs these against the processes that have a share, so both must be named alike.
+            let process = self.shares.number_of(who.process(request.metadata().as_ref()));
+            self.replica.hear_complaint(unreached.clone(), process);
         }
+    }
+
+    pub(super) async fn locate(self: &Arc<Self>, request: pb::LocateRequest) -> pb::NodeInfo {
         if let Some(known) = request.known.map(gist) {
             let hold = Duration::from_millis(request.hold_ms.into()).min(LONGEST_HOLD);
             timeout(hold, self.await_news(known)).await.ok();

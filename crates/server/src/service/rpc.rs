@@ -116,8 +116,8 @@ impl store_server::Store for Rpc {
     }
 
     async fn locate(&self, request: Request<pb::LocateRequest>) -> Result<Response<pb::NodeInfo>> {
-        let who = Who::of(&request).clone();
-        Ok(Response::new(self.0.locate(request.into_inner(), &who).await))
+        self.0.pass_complaint_on(&request);
+        Ok(Response::new(self.0.locate(request.into_inner()).await))
     }
 
     async fn map(&self, _: Request<pb::MapRequest>) -> Result<Response<pb::PartitionMap>> {

@@ -146,8 +146,8 @@ fn outlasts(complainants: u64) -> bool {
 }
 
 #[test]
-fn nor_a_few_callers_beside_one_whose_commits_have_only_become_fewer() {
-    assert_eq!([1, 3, 4].map(outlasts), [true, true, false]);
+fn nor_as_many_callers_as_still_commit_though_their_commits_have_become_fewer() {
+    assert_eq!([1, 2].map(outlasts), [true, false]);
 }
 
 /// Gives the leader and its followers those `powers`, and the leader an overload for `span`.
@@ -294,6 +294,27 @@ fn but_its_sick_leader_still_gives_way() {
             assert!(took < limit, "{sickness:?}, seed {seed}: {took:?}");
         });
     }
+}
+
+/// Its sickness is a mild one, which such a spell's waits were worse than.
+#[test]
+fn a_slow_spell_that_is_over_does_not_shield_a_sick_leader() {
+    let cases = [1..2, 1..3, 0..3].map(|slow| [(slow.clone(), 0), (slow, 1)]).concat();
+    cases.into_par_iter().for_each(|(slow, seed)| {
+        let mut cluster = Cluster::created(seed);
+        let leader = cluster.await_health();
+        cluster.add_client(ms(400));
+        let stutter = |cluster: &mut Cluster, nodes: &[usize], span| {
+            nodes.iter().for_each(|&node| _ = cluster.stop_for(node, span));
+            cluster.run_for(ms(205));
+        };
+        let nodes = Vec::from_iter(slow.clone().map(|place| (leader + place) % 3));
+        (0..150).for_each(|_| stutter(&mut cluster, &nodes, ms(120)));
+        cluster.run_for(ms(5000));
+        assert_eq!(elections(&cluster), 1, "{slow:?}, seed {seed}");
+        (0..50).for_each(|_| stutter(&mut cluster, &[leader], ms(60)));
+        assert_eq!(elections(&cluster), 2, "{slow:?}, seed {seed}");
+    });
 }
 
 /// Each node has a pause of up to 150 ms and a stall of up to 300, each every 5 s on average, and loses

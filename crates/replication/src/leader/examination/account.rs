@@ -20,11 +20,16 @@ const LEAK: f64 = 0.04;
 /// Beyond one wait's harm, it rises by at most this much a second. So a sickness must also last.
 const RISE: f64 = 0.5;
 
+/// A trend falls to about a third in this many seconds.
+const TREND_FADES: f64 = 2.0;
+
 #[derive(Default)]
 pub(super) struct Account {
     balance: f64,
     /// How much of the balance is a rise that time has not yet allowed for.
     sudden: f64,
+    /// How the balance has lately changed, whatever it stands at.
+    trend: f64,
     /// Both totals when they were last entered, and when that was.
     entered: Option<(Duration, Duration, Duration)>,
 }
@@ -44,12 +49,13 @@ impl Account {
         let sudden = (self.sudden - RISE * seconds).max(0.0);
         let change = change.min(MOST_HARM.as_secs_f64() - sudden);
         self.sudden = (sudden + change).max(0.0);
+        self.trend = (self.trend * (-seconds / TREND_FADES).exp() + change).max(-CREDIT / 2.0);
         self.balance = (kept + change).clamp(-CREDIT, 1.5 * LIMIT);
     }
 
-    /// Whether it holds more than a short wait or two.
-    pub fn is_open(&self) -> bool {
-        self.balance >= LIMIT / 6.0
+    /// Whether it has lately gained more than a short wait or two.
+    pub fn is_rising(&self) -> bool {
+        self.trend >= LIMIT / 6.0
     }
 
     pub fn is_overdrawn(&self) -> bool {

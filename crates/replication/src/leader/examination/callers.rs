@@ -21,9 +21,6 @@ const HALF_LIFE: Duration = Duration::from_secs(30);
 /// The commits have stopped at this share of that.
 const STOPPED: f64 = 0.25;
 
-/// More than this many must complain for each caller that still commits.
-const OUTNUMBERED: u32 = 3;
-
 /// A caller still commits if it has within a [`WINDOW`], or since the first complaint, up to this long ago.
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 
@@ -87,7 +84,7 @@ impl Callers {
         let (first, last) = self.complaints?;
         let is_lasting = last.at >= first + LASTING && now < last.at + LASTING;
         let span = (now - first).clamp(WINDOW, LONGEST_SILENCE);
-        let are_most = || last.callers > OUTNUMBERED * attendance.map_or(0, |count| count(span));
+        let are_most = || last.callers > attendance.map_or(0, |count| count(span));
         (is_lasting && self.rate <= STOPPED * self.usual && are_most()).then_some(last.follower)
     }
 }

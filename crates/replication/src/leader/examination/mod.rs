@@ -108,6 +108,11 @@ impl Examination {
         now < self.reign.examined_until
     }
 
+    /// Whether its cores should be measured. In debt they may be all that tells starvation from noise.
+    pub fn watches_cores(&self, now: Duration) -> bool {
+        self.is_under_way(now) || (self.reign.grounds.is_in_debt() && self.reign.is_in_use(now))
+    }
+
     /// Whether leadership should come back to this node. After a sickness it stays away for long.
     pub fn is_home(&self, node: &Node) -> bool {
         node.config
@@ -145,7 +150,7 @@ impl Examination {
             Excuse::None
         };
         if let Some(since) = probes.receive(node.now, from, answer, excuse) {
-            self.reign.note_slow_probe(probes, since, node.now);
+            self.reign.note_slow_probe(probes, from, since, node.now);
         }
     }
 
@@ -192,6 +197,9 @@ impl Examination {
         reign.used.get_or_insert((uses, now));
         let new_uses = before.map_or(0, |(counted, _)| uses - counted);
         reign.grounds.enter(new_uses, reign.examined_until, now);
+        if reign.grounds.take_put_off() {
+            reign.examine(now);
+        }
         let saved = node.log().bounds().saved_index;
         reign.time_commits(node, saved, probes);
         reign.is_whole = present.len() == ids.len();
@@ -242,16 +250,15 @@ impl Reign {
     }
 
     /// An examination that is not paid for goes on only while it finds something against the leader.
-    fn note_slow_probe(&mut self, probes: &Probes, since: Duration, now: Duration) {
-        let has_grounds = if !self.grounds.is_in_debt() {
+    fn note_slow_probe(&mut self, probes: &Probes, from: NodeId, since: Duration, now: Duration) {
+        self.grounds.note_trouble(now);
+        let has_grounds = if !self.grounds.is_in_debt() || is_starved(probes, self.followers) {
             true
         } else if now < self.examined_until {
             let pairs = [&self.ways, &self.stalls, &self.losses];
-            pairs.iter().any(|pair| pair.iter().all(Account::is_open))
-                || probes.cores.is_full
-                || is_starved(probes, self.followers)
+            pairs.iter().any(|pair| pair.iter().all(Account::is_rising)) || probes.cores.is_full
         } else {
-            self.grounds.suffice_with(since, now)
+            self.grounds.suffice_with(usize::from(from == self.followers[1]), since, now)
         };
         if has_grounds {
             self.examine(now);
@@ -264,8 +271,11 @@ impl Reign {
         if let Some((_, since)) = self.timed.take_if(|(index, _)| saved >= *index) {
             let allowances = self.followers.map(|id| probes.way(id).map(|way| way.allowance()));
             let allowance = allowances.into_iter().flatten().min().unwrap_or(SLOW);
-            if node.now >= since + allowance && !self.grounds.is_in_debt() {
-                self.examine(node.now);
+            if node.now >= since + allowance {
+                self.grounds.note_trouble(node.now);
+                if !self.grounds.is_in_debt() {
+                    self.examine(node.now);
+                }
             }
         }
         if self.timed.is_none() && saved < log.last_index() {
