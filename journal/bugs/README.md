@@ -947,7 +947,7 @@ so a bug that touches two areas stands under only one.
 - [1808](1808-mended-install-never-creates-its-pool.md) A first install that `helm upgrade` mends never creates its pool
 - [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
 
-## The cluster's control (102)
+## The cluster's control (103)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
 - [28](028-reversed-replace-says-done.md) `cluster replace NEW OLD` exited 0
@@ -1051,6 +1051,7 @@ so a bug that touches two areas stands under only one.
 - [1895](1895-old-lone-disk-serves-beside-a-catalogue-that-is-up.md) An old lone disk served beside a catalogue that was up, if it was not the first partition's
 - [1899](1899-catalogue-leader-behind-a-closed-port-never-gives-way.md) The catalogue's leader kept its lead behind a closed port
 - [1930](1930-old-lone-disk-of-a-grown-partition-serves-beside-a-catalogue.md) A lone disk from before `add-catalogue` serves old data and saves a commit that is lost, beside a catalogue that is up, if its partition has since grown
+- [1945](1945-catalogues-leader-gives-way-for-being-slow.md) The catalogue's leader gave way to complaints, though it could be reached
 
 ## Replication (61)
 
