@@ -11,7 +11,6 @@ import isolation
 isolation.isolate(network=True)
 
 import contextlib
-import subprocess
 import sys
 import threading
 import time
