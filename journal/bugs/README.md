@@ -1117,7 +1117,7 @@ so a bug that touches two areas stands under only one.
 - [1947](1947-one-machines-processes-keep-a-lost-leader.md) A leader that most callers had lost kept its place for one machine's processes
 - [1948](1948-leader-that-falls-sick-after-a-follower-keeps-its-place.md) After a follower's slow spell, a light partition's sick leader kept its place
 
-## Memory and overload (22)
+## Memory and overload (23)
 
 - [77](077-memory-passes-its-bound.md) Memory passed `--memory` plus 128 MiB
 - [90](090-overload-in-bursts.md) An overload was not shed if answers came in bursts, and was fatal to a Python read
@@ -1141,6 +1141,7 @@ so a bug that touches two areas stands under only one.
 - [1892](1892-commits-that-wait-fill-a-gateways-memory.md) Commits that wait for a dead partition fill a gateway's memory
 - [1908](1908-deleting-timed-keys-passes-the-memory-bound.md) A commit that deletes many keys with timers takes a node past its memory bound
 - [1942](1942-overload-in-bursts-is-not-shed.md) An overload that came in bursts was not shed until the queue was full
+- [1951](1951-idle-stream-keeps-a-closed-stores-memory.md) An idle commit stream kept a closed store's memory and deleted files
 
 ## The network (20)
 

@@ -214,8 +214,9 @@ impl Service {
         share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
-        // A stream stays with the store and the fence that it began under.
-        let (mut batches, mut unbound, mut bound) = (pin!(batches), Some(unbound), None);
+        // A stream stays with the store and the fence that it began under. It holds the store only
+        // while it has a message, since it may be idle for long after that has closed.
+        let (mut batches, mut first_fence) = (pin!(batches), None);
         let (mut usher, mut arrivals, mut turn) =
             (Usher::new(share.clone()), Arrivals::default(), 0);
         while let Some(message) = batches.try_next().await? {
@@ -226,14 +227,12 @@ impl Service {
             let store = self.for_commits(batch.head.header.get_or_insert_default()).await;
             let unknown = CommitError::Unknown(Cause::Unreachable, String::new());
             let store = store.map_err(|status| marked(status, &unknown))?;
-            let (stream, first_fence) = bound.get_or_insert_with(|| {
-                (unbound.take().expect("it is bound once").bind(&store), store.fence())
-            });
-            if store.fence() != *first_fence {
+            let first_fence = *first_fence.get_or_insert(store.fence());
+            let delivery = outbox.delivery.get_or_init(|| store.delivery());
+            if store.fence() != first_fence || !delivery.is_of(&store) {
                 return Err(Status::unavailable("the leader has changed: resend"));
             }
-            outbox.delivery.get_or_init(|| store.delivery());
-            let fence = batch.head.fence.unwrap_or(*first_fence);
+            let fence = batch.head.fence.unwrap_or(first_fence);
             let seen_seq = batch.head.header.as_ref().map_or(0, |header| header.seen_seq);
             let meant = batch.head.header.as_ref().and_then(|header| header.partition);
             let (count, parts) = (batch.count(), batch.parts);
@@ -251,28 +250,35 @@ impl Service {
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
             let (mut groups, reached) = (Groups::default(), Reached::by(&store));
-            stream.forward(first..first + count as u64, recipient, move |position, commit| {
-                let index = (position - first) as usize;
-                let taken = batch.take(index, fence, commit);
-                groups.add(commit, count - 1 - index);
-                if index + 1 == count {
-                    own.taken.clock.groups.get_or_init(|| std::mem::take(&mut groups));
-                }
-                let taken = taken.map_err(invalid);
-                let taken = taken.and_then(|()| who.commits(commit).map_err(CommitError::Invalid));
-                own.taken.posted.note(commit);
-                mark_identity(commit, &who, reached);
-                if receipt_moves(commit) && commit.group.as_ref().is_some_and(|it| it.tenure == 0) {
-                    own.follow[index].store(true, Relaxed);
-                }
-                let taken = taken.and_then(|()| check_meant(meant, commit));
-                let taken = taken.and_then(|()| placer.place(commit, seen_seq));
-                let answer = |error| {
-                    own.take(position, Err(error));
-                    own.flush();
-                };
-                taken.map_err(answer).is_ok()
-            });
+            unbound.bind(&store).forward(
+                first..first + count as u64,
+                recipient,
+                move |position, commit| {
+                    let index = (position - first) as usize;
+                    let taken = batch.take(index, fence, commit);
+                    groups.add(commit, count - 1 - index);
+                    if index + 1 == count {
+                        own.taken.clock.groups.get_or_init(|| std::mem::take(&mut groups));
+                    }
+                    let taken = taken.map_err(invalid);
+                    let taken =
+                        taken.and_then(|()| who.commits(commit).map_err(CommitError::Invalid));
+                    own.taken.posted.note(commit);
+                    mark_identity(commit, &who, reached);
+                    if receipt_moves(commit)
+                        && commit.group.as_ref().is_some_and(|it| it.tenure == 0)
+                    {
+                        own.follow[index].store(true, Relaxed);
+                    }
+                    let taken = taken.and_then(|()| check_meant(meant, commit));
+                    let taken = taken.and_then(|()| placer.place(commit, seen_seq));
+                    let answer = |error| {
+                        own.take(position, Err(error));
+                        own.flush();
+                    };
+                    taken.map_err(answer).is_ok()
+                },
+            );
             if let Some(pause) = pause {
                 pause.await;
             }

@@ -32,6 +32,11 @@ impl Store {
 }
 
 impl Delivery {
+    /// Whether it is from this opening of `store`.
+    pub fn is_of(&self, store: &Store) -> bool {
+        self.0.as_ptr() == Arc::as_ptr(&store.core.pipeline)
+    }
+
     /// Call this before a write that may complete a reply. The write must not block.
     pub fn begin(&self) -> Option<Sending> {
         let pipeline = self.0.upgrade()?;

@@ -31,9 +31,10 @@ impl Store {
 }
 
 impl Unbound {
-    /// Makes it a stream of `store`.
-    pub fn bind(self, store: &Store) -> Stream {
-        Stream { store: store.clone(), lane: self.0 }
+    /// Makes it a stream of `store`. That keeps the store's memory and files, so one that may be idle
+    /// can be dropped, and bound to the same store again. Its order holds throughout.
+    pub fn bind(&self, store: &Store) -> Stream {
+        Stream { store: store.clone(), lane: self.0.clone() }
     }
 
     /// What ends the stream, also before it is bound.
