@@ -1143,7 +1143,7 @@ so a bug that touches two areas stands under only one.
 - [1942](1942-overload-in-bursts-is-not-shed.md) An overload that came in bursts was not shed until the queue was full
 - [1951](1951-idle-stream-keeps-a-closed-stores-memory.md) An idle commit stream kept a closed store's memory and deleted files
 
-## The network (20)
+## The network (21)
 
 - [58](058-slow-links.md) Slow links carried each batch five times, or never
 - [70](070-connections-take-descriptors.md) Connections within their limit took the store's descriptors
@@ -1165,6 +1165,7 @@ so a bug that touches two areas stands under only one.
 - [1208](1208-ended-streams-small-frames-close-the-connection.md) Small messages behind a stream that the node has ended still close the whole connection (the rest of 198; not a regression)
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
+- [1952](1952-first-commit-on-a-forgotten-connection-stalls.md) A first commit on an idle connection that a firewall has forgotten takes 4 s
 
 ## The store and its disk (132)
 
