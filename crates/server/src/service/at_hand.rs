@@ -27,7 +27,7 @@ use crate::runtimes::is_desk;
 const QUICK: usize = 64;
 /// The same on a follower, whose callers' threads serve no commits. Its read threads could not carry
 /// all of a busy stream, so it tries that many even of more: journal/reads/busy-streams.md.
-const QUICK_ON_A_FOLLOWER: usize = 256;
+const QUICK_ON_A_FOLLOWER: usize = 1024;
 /// The same on a thread that drives replication too.
 const QUICK_BESIDE_REPLICATION: usize = 4;
 /// Larger ones count for more.
