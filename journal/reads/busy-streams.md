@@ -42,8 +42,25 @@ Reads' p99 in ms, for `2:archive:25000:plain:1GiB:few` over 42 s, in two runs.
 | **Up to 1,024 are tried at hand** | **17, 24** | Commits' p99 fell too, from 37 and 16 to 11 and 10 |
 | That, with the rests and the slices | 639, 13 | A higher cliff is still one. In the first, slow messages had 273 queries each, so rounds probably passed it |
 
-**Chosen: no cliff.** A follower tries the first 256 of a stream's round where they arrive, and hands over only the others. That is a round of 11 ms at the top of a swing.
+**Chosen: no cliff.** A follower tries the first 1,024 of a stream's round where they arrive, and hands over only the others.
 A leader and a lone node keep the old rule, since their callers' threads also carry commits.
+
+### The first 256 were not enough
+
+We first chose 256, to spare a flood's neighbours, and reckoned that only a round of 11 ms would pass it. That build then had three runs of each row, beside a store that was being filled on twelve cores.
+
+| Run by run | Reads' p99, ms | Requests that failed | Commits' p99 | A follower's µs a commit | The host withheld |
+|---|---|---|---|---|---|
+| 1 GiB | Refused, 963, refused | 340,647, 16,912, 686,885 | 114, 20, 30 | 65, 57, 57 | 1.2%, 0.2%, 8.0% |
+| 4 GiB | 1,868, **15.4,** 1,262 | 46,120, none, 24,681 | 102, 23, 27 | 62, 53, 53 | 1.3%, 0.2%, 8.4% |
+
+On 4 GiB, 0.6.0 and the old rule had had 193 and 257. These runs were not traced. We suspect that long rounds still went mostly to the read thread, and 256 had spared the neighbours little, so we went back to 1,024.
+**That last form was chosen from these figures, and not timed itself.**
+
+### What stands in the way
+
+**The aim of 15 ms is missed, and the cliff was only one cause.** The top of a swing is 37,500 commits/s, and a follower takes 53 to 57 µs for each, which is all of two cores. Reads are what waits then.
+So a core that is a tenth slower, or a host that withholds that much, queues them for as long as the top lasts. No function of ours has over 4% of a follower, [as before](read-heavy-loads.md#what-stands-in-the-way-1).
 
 ### What it costs
 
@@ -58,5 +75,6 @@ A flood now takes some of a follower's callers' threads. Three copies of two cor
 ## Bursts
 
 `4:crowd:25000:few` has nine clients. In runs of 16 s, reads' p99 was 34, 31 and 31 ms with 0.6.0, whose first second had 46 to 49. With the rounds and the direct calls it was 15 and 14, and no switch of ours gained on that: 14 to 23.
+A later build had 27, 162 and 21, while the host withheld 10%, 13% and 2% of the cores.
 What is left is the barrier, since a read must see the burst's earlier commits. Commits' p99 was 107 to 130, and 22 to 28 in the usual second, [as before](read-heavy-loads.md#a-second-round).
 The 71 to 123 ms were not seen on quiet cores. They came from five clients, and four were [too few to send a burst](read-heavy-loads.md#the-table). On crowded cores we saw 89 to 107, with the generator 30 ms late.

@@ -42,3 +42,26 @@ At 6 GB, a price of 256 bytes gave 0.72 blocks and one of 1 KiB 0.53, against 0.
 
 **Chosen: 2 KiB, and both measures.** A table counts as new until it and the later ones would fill the kernel's cache. A limit on its size would take in all of a small shard's history.
 The cost is about one more byte merged for each one saved, in shards that are scanned this often. Neither measure was timed on the forged store.
+
+## Where it ended
+
+One run with both, on a new store of the same size, cores and cap, from the end of its fill. It had 70 s of warm-up and counts 80. The host withheld 1.4 core-seconds. No answer was wrong.
+
+| | |
+|---|---|
+| Commits a second; their p50 and p99, ms | 24,983; 5.2, 10.4 |
+| Reads' p50 and p99 | 3.2, **1,275** |
+| Their p99 in each 8 s | 21, 10, 20, 54, 78, 415, 1,325, 654, 138, 90 |
+| Blocks, and requests, for a read | 0.44, 0.21 |
+| Bytes written for one saved; of those by merges | 5.9; 2.1 |
+| CPU for a commit with its reads | 158 µs, which is 3.9 cores |
+| Peak memory | 186 MiB |
+
+**It keeps up with the whole load, and does not hold.** Requests to the disk fell from 0.76 a read to 0.21, and were no higher in the slow spell. So that spell was not for their number, and it was not traced.
+
+## What stands in the way
+
+- We suspect the three read threads, which also make each request and check each answer. The CPU for a commit was 137 to 146 µs in two of the three best intervals, and 159 to 164 in the worst. On a busy machine their profile was flat: copies, unpacking blocks and the allocator came first.
+- A scan still fetches about four blocks.
+- The run is a twelfth of a turnover, so its windows were not steady.
+- This is the library. A *node* on 95 MiB keeps only 32 reads under way, to bound their memory, and with so few the reads fell 11 s behind in the table above.

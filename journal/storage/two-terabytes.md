@@ -214,11 +214,11 @@ So 30 µs cannot be had while the request alone costs that much, and no one chan
 ### The real engine, with the allocator's fix
 
 20 GB on 95 MiB, on six cores of the busy machine. Its memory could not be capped, since others used it, so a loop dropped the tables from the page cache every two seconds. That left 0.55 disk reads for each read.
-[The manual](../../docs/performance.md#a-real-store-beyond-memory) has the 15 minutes of `be9440ec` with one read a commit. A build with only the allocator's fix had filled the store, at 25,000 to 108,000 commits/s as the machine's load changed.
+In 15 minutes of `be9440ec` with one read a commit, the minutes had p99s of 18 to 445 ms for commits and 5 to 72 for reads, and a byte was written 4.3 to 4.6 times. A build with only the allocator's fix had filled the store, at 25,000 to 108,000 commits/s as the machine's load changed.
 
 Five reads a commit were tried first, on that build, for 70 s while the host withheld 9 of 32 cores. The process had four cores. Commits kept their rate, with a p99 of 1.2 s, and reads fell 57 s behind. We lowered the reads because of that.
 
-The bytes in the manual are those that the process made dirty. The device's own count was 4.4 to 10.2 a minute, but includes other programs' writes. The slow minutes were not traced: the load average was 250 to 430.
+Those bytes are the ones that the process made dirty. The device's own count was 4.4 to 10.2 a minute, but includes other programs' writes. The slow minutes were not traced: the load average was 250 to 430.
 
 ### What stands in the way now
 
