@@ -9,4 +9,6 @@ Found by: the tester of the network path, in unreleased code
 
 **Fix.** A stream holds the store only while it has a message. It knows its first one again by the fence, and by a weak handle.
 
-**Test.** The script `promise/idle-stream-keeps-a-closed-stores-memory`. It fills a cache of 512 MiB, so CI leaves it out, and has no test of this.
+**Test.** The script `promise/idle-stream-keeps-a-closed-stores-memory`. CI runs it on cores of its own.
+
+**Cost.** One more clone of the store's handle for each message, which was not timed by itself.

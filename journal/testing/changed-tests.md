@@ -297,7 +297,7 @@ Nobody else has read these two. TypeScript's test of timers first puts the key t
 The tester of the last fixes read those under "Yet to be read", and found them as strict. It found two gaps under "With level 6". The control simulation's upgrade now tries no hold or erasure beside an old node, where it could expect them to work. And `wrong/snapshots-from-before-the-upgrade-go-unnoticed` no longer has a disk of 0.5.0.
 
 Barriers are now asked for by a thread's rounds, so a test can no longer tell streams apart by the task that asks. `a_read_does_not_wait_for_the_barrier_before_its_own` sends its three reads on one stream of its own, where it counted the client's.
-`reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits` waits for a new barrier, where it waited for a new task. Nobody else has read these.
+`reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits` waits for a new barrier, where it waited for a new task.
 
 ## With the work on crowds
 
@@ -305,15 +305,25 @@ Barriers are now asked for by a thread's rounds, so a test can no longer tell st
 |---|---|---|
 | The script of 1777 | Saves one commit before it asks (bug 1941) | Stricter: it showed its fault in 70 runs of 70 |
 | The script of 1778 | Has 300,000 senders. With half as many its wait came down to 6.4 s, against a limit of 5 | Stricter |
-| The script of 1188 | Dumps again for up to 15 s after the error of bug 1929, and after no other | Yet to be read |
+| The script of 1188 | Dumps again for up to 15 s after the error of bug 1929, and after no other | **Weaker:** any number of lost snapshots in that time passes. It still fails on its own bug, and stands only while 1929 is open |
 
 ## With direct calls
 
 | Test | Change | Verdict |
 |---|---|---|
-| `wrong/a-proxys-denial-calls-a-saved-commit-invalid` | Its proxy takes the entry for direct calls out of the client's settings, as any proxy that speaks HTTP/2 does | As strict. Nobody else has read it |
+| `wrong/a-proxys-denial-calls-a-saved-commit-invalid` | Its proxy takes the entry for direct calls out of the client's settings, as any proxy that speaks HTTP/2 does | As strict |
 | Nine tests of the node, marked `both_ways!` | Each runs with direct calls and with gRPC, on two threads | Stricter |
 
-The inbox's test polls by hand, and now counts its wakeups too. Three tests of `Spread::stand_in` pass its new arguments, and assert what they did. Nobody else has read these.
+The inbox's test polls by hand, and now counts its wakeups too. Three tests of `Spread::stand_in` pass its new arguments, and assert what they did.
 
-`test_a_group_is_found_though_the_partition_that_it_left_is_dead` no longer fetches the map before its seed dies, which hid bug 1770. Nobody else has read this.
+`test_a_group_is_found_though_the_partition_that_it_left_is_dead` no longer fetches the map before its seed dies, which hid bug 1770.
+
+A tester who wrote none of these read every older test that changed with the work on crowds. It found them as strict, but for 1188's script and these:
+
+| Test | What it found |
+|---|---|
+| The test of idle connections | Its replacement left out the sweeping task and the next dial. `an_idle_clients_line_is_dialled_again_unless_it_was_still_called` has them again |
+| The node's tests that use the client | All but nine now cover direct calls alone, and no longer the client's gRPC streams |
+| `a_read_does_not_wait_for_the_barrier_before_its_own` | It no longer shows that the client uses one stream |
+| `joined_headers_ask_for_all_that_either_does` | It went with the joining of messages. `each_stream_of_a_round_is_judged_by_its_own_header` is new |
+| `test_each_open_bug_has_a_test_that_exists` | It lets a fixed bug's script have cores of its own |

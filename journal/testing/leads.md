@@ -315,4 +315,3 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1889 | CI | At a load of 100, `lose/abandoned-recovery-keeps-the-backups` met a second fork after its take-over. It held in five more runs |
 | 1897 | the control simulation | `control-sim`'s operator never gives `cluster replace --off` for a second replacement in the catalogue, so some seeds of its forced recoveries fail, on 0.6.0 too |
 | 1935 | the last fixes | `compact --group --timeout 10s` took 66 and 68 s in two storms, and exited 0. In one it asked no node to compact for 66 s, though the blackout lasted 9 |
-| 1945 | crowds | With two pools of 103 nodes on four full cores and no fault, the catalogue's leader gave way once for "its callers cannot reach it". `pass_on` complains of any call that takes over 0.5 s. A hedged read no longer starts such a detour, but a node that asks a follower first still does |

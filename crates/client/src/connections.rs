@@ -173,3 +173,24 @@ async fn idle_lines_are_kept_while_there_is_room_and_the_client_is_used() {
     assert_eq!((open(), stream.over.is_cancelled()), ("f".into(), true));
     assert_eq!(all.addrs().len(), 4, "a search that is lost tries them all");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_clients_line_is_dialled_again_unless_it_was_still_called() {
+    let all = Arc::<Connections>::default();
+    tokio::spawn(Connections::sweep(Arc::downgrade(&all)));
+    let is_dialled = |addr| {
+        let mut is_dialled = false;
+        let dial = || {
+            is_dialled = true;
+            Ok(Line::dial(addr, None, &<_>::default()).unwrap())
+        };
+        all.line(addr, dial).unwrap();
+        is_dialled
+    };
+    assert_eq!(["called:1", "idle:1"].map(is_dialled), [true, true]);
+    for _ in 0..IDLE_AFTER + 2 {
+        sleep(SWEEP).await;
+        assert!(!is_dialled("called:1"));
+    }
+    assert!(is_dialled("idle:1"));
+}
