@@ -7,3 +7,5 @@ The faults grew with clients times partitions, and 900 nodes with 1,000 clients 
 
 **A busy partition.** Do 1,000 clients get 25,000 commits and 125,000 reads a second from copies on four cores over a real network? On one machine a send also does its receiver's work, and no packet waits.
 Partitions share nothing, so one comes first. It shows whether the machines' tunnels can carry a packet for each request. More are worth their cost only if it can.
+
+**The pool again.** After its first run the client gained a `Locate` after each pause, and the leaders' rules changed. Do its figures stand? And was the killed zone slow only because it had 244 of the 300 leaders?
