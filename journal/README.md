@@ -248,6 +248,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [peers](figures/peers.md) | Setting up other stores fairly |
 | [fleet-0.1.0](figures/fleet-0.1.0.md) | The runs on 30 to 999 machines before the first release |
 | [fleet-0.2.0](figures/fleet-0.2.0.md) | The runs on up to 900 machines that 0.3.0 reported |
+| [fleet-0.6.0](figures/fleet-0.6.0.md) | The runs on up to 500 machines that 0.6.0 reported |
 | [thirty-machines](figures/thirty-machines.md) | Whether 0.4.0's gains survive a real network |
 | [fleet](figures/fleet.md) | Testing hundreds of machines |
 | [figures-0.6.0](figures/figures-0.6.0.md) | The measurements that 0.6.0's manual had, with few clients |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In a pool of 300 partitions on twelve machines, an idle node sent about 320 TCP segments a second, and the 900 of them used 23 cores. Heartbeats and their acknowledgements need 20. With 2,000 commits a second in all, sound leaders gave way hundreds of times.
+In a pool of 300 partitions on twelve machines, an idle node sent about 320 TCP segments a second, [most likely with the tunnels' own](../clients/crowds-on-many-machines.md#300-partitions), and the 900 of them used 23 cores. Heartbeats and their acknowledgements need 20. With 2,000 commits a second in all, sound leaders gave way hundreds of times.
 
 The [examination](sick-leaders.md) was made for a partition with thousands of commits a second, beside which its 600 messages are nothing. Three things made it run for ever:
 
@@ -62,6 +62,9 @@ We reasoned that noise which holds the bar above a sick leader's waits would exc
 **Why no bar was low enough.** A heartbeat that a pause has delayed sets the time of the next, so heartbeats fall into step with regular pauses, and their probes miss all but the first. With no bar that first one is enough.
 
 On real nodes, `testing/stress/crowd rehearse --each 6 --clients 21` ran both builds at once, on two shared cores each. An idle node sent 40.3 segments a second before, and 29.5 after. At 7 commits a second for each partition it sent 81 and 65, with its answers to clients that still polled.
+
+`testing/stress/sick_nodes.py --rate 1000` ran once for each, with the first bar, on shared cores. The longest waits, old and new, were 27 and 20 ms for a kill, 218 and 211 for pauses, 54 and 33 for starvation, 473 and 228 for loss, and 1,483 for both when no client reached the leader.
+Commits were back in the same whole seconds, after one election each. The script failed the new build on its reads after the kill and the starvation: their p99 of 2 to 4 ms was over twice a usual 1 ms, where the old build's usual was 2 to 3.
 
 Heartbeats were left alone. Fewer would slow the failover of a silent leader, and they are within the aim of 50.
 

@@ -315,3 +315,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1889 | CI | At a load of 100, `lose/abandoned-recovery-keeps-the-backups` met a second fork after its take-over. It held in five more runs |
 | 1897 | the control simulation | `control-sim`'s operator never gives `cluster replace --off` for a second replacement in the catalogue, so some seeds of its forced recoveries fail, on 0.6.0 too |
 | 1935 | the last fixes | `compact --group --timeout 10s` took 66 and 68 s in two storms, and exited 0. In one it asked no node to compact for 66 s, though the blackout lasted 9 |
+| 1957 | [many machines](../clients/crowds-on-many-machines.md#what-stands-in-the-way) | With no injected fault, leaders on crowded virtual machines gave way 409 times in 330 s. In 17 of those the host had withheld under a fifth |
+| 1958 | the same | After a zone is killed, each light client sends about 500 packets. Commits on a starved machine then waited 6 s |
+| 1959 | the same | After that, ten leaders on one starved machine lost their leases beside a catalogue with no leader, and commits waited 13 s |
