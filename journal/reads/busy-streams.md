@@ -60,7 +60,7 @@ On 4 GiB, 0.6.0 and the old rule had had 193 and 257. These runs were not traced
 ### What stands in the way
 
 **The aim of 15 ms is missed, and the cliff was only one cause.** The top of a swing is 37,500 commits/s, and a follower takes 53 to 57 µs for each, which is all of two cores. Reads are what waits then.
-So a core that is a tenth slower, or a host that withholds that much, queues them for as long as the top lasts. No function of ours has over 4% of a follower, [as before](read-heavy-loads.md#what-stands-in-the-way-1).
+So a core that is a tenth slower, or a host that withholds that much, queues them for as long as the top lasts. No function of ours has over 4% of a follower, [as before](read-heavy-loads.md#what-stands-in-the-way).
 
 ### What it costs
 
