@@ -9,7 +9,7 @@ Or the dump had the timer of a key that a range delete had ended, and the load s
 **Cause.** `load` replaced a value by a plain put. That is an edit, which keeps the timer. And it set a timer that came with no value on whatever was there, as 0.6.0's rule for timers needed.
 
 **Fix.** With `--overwrite`, a key that is there is deleted and put in one commit, with the dump's timer if any. A timer with no value in the dump is set on none.
-An equal value for which the dump has a timer is still only put, so the earlier deadline counts. It may be the same life, and a load must not postpone that. [1938](1938-loaded-equal-value-goes-with-another-lifes-timer.md) has since told the two apart.
+An equal value for which the dump has a timer is still only put, so the earlier deadline counts. It may be the same life, and a load must not postpone that. [1938](1938-loaded-equal-value-goes-with-another-lifes-timer.md) then told the two apart, and [1954](1954-loaded-equal-value-keeps-another-lifes-timer-in-another-history.md) ends both.
 
 Deleting only the keys that have timers was weighed. It needs a listing, and a timer that is set after that would be missed.
 

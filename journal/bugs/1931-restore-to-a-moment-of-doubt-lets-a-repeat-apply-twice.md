@@ -14,7 +14,7 @@ With `plain` it takes two: the recipe is undone by a `load` with no `erase` and 
 **Fix.** A record that is in doubt leaves a span like any other. A plain load into a group that is not empty walks the spans too, and leaves the records of later commits alone.
 It puts a key back *in doubt*, and not as saved: such a load stops at the first key with another value, and a receipt for a commit that never came back would lose its replay.
 
-**What stays.** A letter's stub has no form for doubt, so it comes back before the load, as with `--overwrite`. A load that fails must be finished, or the group erased, before letters are replayed.
+**What stayed.** A letter's stub has no form for doubt, so it came back before the load, as with `--overwrite`. That was [bug 1953](1953-refused-plain-load-drops-a-replayed-letter.md).
 
 **Test.** `any_load_that_may_bring_a_commit_back_brings_back_its_key`, and `wrong/restore-to-a-moment-of-doubt-lets-a-repeat-apply-twice`, also with `plain`.
 

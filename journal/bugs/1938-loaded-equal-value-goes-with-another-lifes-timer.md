@@ -12,8 +12,10 @@ Found by: a tester of the fixes
 **Fix.** A node now says which commit set each timer. An equal value keeps its timer only if that was set by the dump's `seq`, in the dump's own group: it is then the very one that was dumped, and has run on since. Any other is ended with its key, and the dump's is set.
 The key's version would not do, since the load's own put raises it, and a rerun would then postpone the timer.
 
-**What stays.** Until the upgrade has ended no delete ends a timer, so the earlier deadline counts, as before. A group of the same name in another cluster passes for the dump's own, so an equal value there keeps a timer that was set at a lower `seq`.
+[1954](1954-loaded-equal-value-keeps-another-lifes-timer-in-another-history.md) has since removed this special case, and the `seq`.
 
-**Test.** `an_equal_value_keeps_only_the_timer_that_was_dumped_with_it`, and `lose/loaded-equal-value-goes-with-another-lifes-timer`.
+**What stayed.** Until the upgrade has ended no delete ends a timer, so the earlier deadline counts, as before. A group of the same name in another cluster passes for the dump's own, so an equal value there keeps a timer that was set at a lower `seq`.
+
+**Test.** `an_overwritten_equal_value_gets_the_dumps_timer`, and `lose/loaded-equal-value-goes-with-another-lifes-timer`.
 
 **Cost.** A rerun with `--overwrite` deletes and puts the timed keys that the first run loaded, as it does lasting ones. Their deadlines stay, but for lines with no first line, which count from their commits.

@@ -249,7 +249,7 @@ so a bug that touches two areas stands under only one.
 - [1875](1875-recipe-erases-a-group-and-then-refuses-for-a-harmless-rule.md) The recipe erases a group, and `load` then refuses for a harmless rule
 - [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
 
-## Letters (51)
+## Letters (53)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -302,8 +302,10 @@ so a bug that touches two areas stands under only one.
 - [1872](1872-small-letters-after-an-outage-pass-the-memory-bound.md) Small letters that have waited out an outage take their sender to 2 GiB
 - [1873](1873-pools-dump-with-sealed-takes-an-old-copy-that-lacks-a-letter.md) A pool's dump with `--sealed` takes an old copy that lacks a letter
 - [1934](1934-letter-to-a-full-receiver-deletes-twice.md) A letter to a full receiver applied twice, and deleted a key that had been saved again
+- [1953](1953-refused-plain-load-drops-a-replayed-letter.md) A plain `load` that is refused, and puts no key, makes a replayed commit's letter vanish
+- [1956](1956-load-of-part-of-a-group-counts-all-its-letters.md) After a restore, an overwriting load of part of a group makes a replayed commit's letter vanish
 
-## Retention, timers and holds (109)
+## Retention, timers and holds (110)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -414,6 +416,7 @@ so a bug that touches two areas stands under only one.
 - [1936](1936-rule-shows-as-a-range-delete.md) A rule's deletes show in feeds as a range delete
 - [1938](1938-loaded-equal-value-goes-with-another-lifes-timer.md) `load --overwrite` leaves a value with the shorter timer of another life of its key, if that life has an equal value
 - [1940](1940-gateways-of-two-releases-disagree-on-a-repeat.md) Across the upgrade, the repeat of a commit with a moved timer is still called another, at an old gateway or under an `id`
+- [1954](1954-loaded-equal-value-keeps-another-lifes-timer-in-another-history.md) `load --overwrite` leaves an equal value with another life's timer, in a second cluster or after a restore
 
 ## Certificates and audit (33)
 
@@ -1167,7 +1170,7 @@ so a bug that touches two areas stands under only one.
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 - [1952](1952-first-commit-on-a-forgotten-connection-stalls.md) A first commit on an idle connection that a firewall has forgotten takes 4 s
 
-## The store and its disk (132)
+## The store and its disk (133)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1301,3 +1304,4 @@ so a bug that touches two areas stands under only one.
 - [1888](1888-a-test-commits-before-its-node-has-stopped.md) A test made its commits before its node had stopped
 - [1894](1894-woken-nodes-that-were-named-off-save-a-commit-that-is-lost.md) Suspended nodes that were named with `--off` save commits that are lost, if all who could renew their lease wake together
 - [1944](1944-one-long-store-id-crashes-a-node.md) A read with a store id of 6 MiB crashed a node
+- [1955](1955-repeat-with-a-later-timed-delete-is-another-commit.md) The fix of 1900 misses a commit whose timed put is followed only by deletes with `after`

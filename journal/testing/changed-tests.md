@@ -327,3 +327,6 @@ A tester who wrote none of these read every older test that changed with the wor
 | `a_read_does_not_wait_for_the_barrier_before_its_own` | It no longer shows that the client uses one stream |
 | `joined_headers_ask_for_all_that_either_does` | It went with the joining of messages. `each_stream_of_a_round_is_judged_by_its_own_header` is new |
 | `test_each_open_bug_has_a_test_that_exists` | It lets a fixed bug's script have cores of its own |
+`test_a_group_is_found_though_the_partition_that_it_left_is_dead` no longer fetches the map before its seed dies, which hid bug 1770. Nobody else has read this.
+
+`an_equal_value_keeps_only_the_timer_that_was_dumped_with_it` is now `an_overwritten_equal_value_gets_the_dumps_timer`. It asserted that an equal value keeps a timer with a lower `seq`, which was bug 1954, and now asserts that both keys get the dump's. Nobody else has read this.

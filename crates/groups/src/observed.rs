@@ -376,7 +376,7 @@ fn entries(
     };
     let timer = move |stored: Item| {
         let is_wanted = |it: &Timer| group.as_ref().is_none_or(|group| it.is_in(group));
-        let Timer { lane, key, left, .. } = Timer::of(&stored, now?).filter(is_wanted)?;
+        let Timer { lane, key, left } = Timer::of(&stored, now?).filter(is_wanted)?;
         let item = Item { key, value: Bytes::new(), version: stored.version };
         Some(Entry {
             group: name(&stored.key)?,

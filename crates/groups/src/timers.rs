@@ -24,7 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardroot_types::timers::index::{self, Hint};
 use shardroot_types::timers::{self, PLACE_DIGITS, QUEUE, Skew};
-use shardroot_types::{Blank, DEEDS_SHARD, Fill, Group, Item, Op, Scan, Seq};
+use shardroot_types::{Blank, DEEDS_SHARD, Fill, Group, Item, Op, Scan};
 
 #[cfg(feature = "host")]
 pub use self::agenda::Agenda;
@@ -46,8 +46,6 @@ pub struct Timer {
     pub key: Bytes,
     /// How long it had still to run, at most.
     pub left: Duration,
-    /// That of the commit that set it. A node gives 0 while a delete would not end it.
-    pub seq: Seq,
 }
 
 impl Timer {
@@ -61,7 +59,7 @@ impl Timer {
         let ((_, deadline), key) = (timers::split(&item.key)?, target(item));
         let (lane, left) = (keys::lane_of(&key)?.into(), deadline.saturating_sub(now));
         let key = key.slice(keys::prefix_len(&key)..);
-        Some(Self { lane, key, left: Duration::from_micros(left), seq: item.version })
+        Some(Self { lane, key, left: Duration::from_micros(left) })
     }
 }
 

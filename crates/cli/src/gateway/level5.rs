@@ -13,7 +13,8 @@ const _: () = Level::FIVE.assert_spoken();
 pub fn former(text: &[u8], commit: &Commit) -> Option<Commit> {
     let is_timer = |op: &Op| matches!(op, Op::DeleteAfter { .. });
     let mut lists = commit.letters.iter().map(|it| &it.ops).chain([&commit.ops]);
-    if lists.all(|ops| ops.iter().is_sorted_by_key(is_timer)) {
+    // Two timers that both come last may have changed places.
+    if lists.all(|ops| !ops.iter().rev().skip(1).any(is_timer)) {
         return None;
     }
     let last = |ops: Vec<Op>, timers: Vec<(usize, Op)>| {

@@ -46,6 +46,9 @@ struct FirstLine<'a> {
     partition: Option<u32>,
     #[serde(flatten)]
     cover: &'a Cover,
+    /// It has only some lanes or prefixes of one group.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    partial: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     last: bool,
 }
@@ -131,7 +134,7 @@ impl Dump {
         };
         let entry =
             |lane: &Bytes, (item, age)| line(lane.clone(), item, None, has_ages.then_some(age));
-        let timer = |Timer { lane, key, left, .. }| {
+        let timer = |Timer { lane, key, left }| {
             line(lane, Item { key, value: Bytes::new(), version: 0 }, Some(left), None)
         };
         let chunks = std::iter::from_fn(|| runtime::block_on(dump.next()).transpose());
@@ -320,7 +323,9 @@ impl Dump {
         let mut print = |entry: Option<Entry>, last| match entry {
             None => {
                 let group = self.group.as_ref().map(|group| Field::Group(&group.name));
-                lines.push(&FirstLine { head, group, partition, cover, last })
+                let selects = |it: &Group| !(it.lanes.is_empty() && self.prefixes.is_empty());
+                let partial = self.group.as_ref().is_some_and(selects);
+                lines.push(&FirstLine { head, group, partition, cover, partial, last })
             }
             Some(Entry { group, lane, item, tenure, timer, age }) => {
                 let group = self.group.is_none().then_some(Field::Group(&group));

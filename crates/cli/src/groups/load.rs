@@ -54,8 +54,8 @@ struct Signs {
 
 enum Line {
     /// With its `seq` and the rules that held then, if the dump is of the group that is loaded, and
-    /// what [`Timers::begin`] takes.
-    First(Ending, Option<Seq>, Option<Vec<Retention>>, Option<blake3::Hash>),
+    /// what [`Timers::begin`] takes. Beside the `seq` is whether the dump has only part of the group.
+    First(Ending, Option<(Seq, bool)>, Option<Vec<Retention>>, Option<blake3::Hash>),
     /// It has a value with its age, a timer, or both.
     Entry {
         lane: Bytes,
@@ -170,6 +170,7 @@ pub async fn run(
     let (mut entries, mut bytes, mut rules) = (Entries::new(), 0, Rules::default());
     let (mut ending, mut may_end, mut is_empty, mut has_ages) =
         (Ending::Anywhere, true, true, false);
+    let mut unfinished = Vec::new();
     while let Some(line) =
         input.read_with(|it| parse(it, &group, &lane)).context("cannot read standard input")?
     {
@@ -177,12 +178,15 @@ pub async fn run(
         match line? {
             Line::First(next, own_seq, then, hash) => {
                 ensure!(may_end, input.mistake(CUT_SHORT));
-                load.timers.begin(hash, own_seq);
+                load.timers.begin(hash);
                 if let Some(then) = then.filter(|_| !new_rules) {
                     rules.begin(&reader, then).await?;
                 }
-                if let Some(seq) = own_seq {
-                    super::load_keys::take_back(&reader, seq, load.overwrites).await?;
+                if let Some((seq, is_partial)) = own_seq
+                    && super::load_keys::take_back(&reader, seq, load.overwrites).await?
+                    && !is_partial
+                {
+                    unfinished.push(seq);
                 }
                 may_end = matches!(next, Ending::Anywhere);
                 ending = next;
@@ -223,6 +227,9 @@ pub async fn run(
         let keys = names.into_iter().map(|name| (name, None)).collect();
         load.save(Part { keys, age: Duration::ZERO }).await?;
     }
+    for seq in unfinished {
+        super::load_keys::finish(&reader, seq).await?;
+    }
     rules.check()?;
     out.in_partition(Some(reader.locate().await?.partition)).line(&load.summary)
 }
@@ -242,7 +249,8 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
             let is_own = group.as_ref() == Some(&target.name);
             let rules = first.rules.map(|it| it.into_iter().map(|it| it.0).collect());
             let hash = |_| blake3::hash(&[text.trim_ascii(), &target.name].concat());
-            let (own_seq, hash) = (first.seq.filter(|_| is_own), first.seq.map(hash));
+            let (own_seq, hash) =
+                (first.seq.filter(|_| is_own).zip(Some(first.partial)), first.seq.map(hash));
             return Ok(Line::First(ending, own_seq, rules.filter(|_| is_own), hash));
         }
         RawLine::Key(raw) => raw,
@@ -418,12 +426,9 @@ impl Load {
         let is_written =
             found.as_ref().is_some_and(|it| self.summary.written.contains(&it.version));
         let given = self.timers.given(name);
-        // A put alone is an edit, which keeps the timer that is there. An equal value keeps the timer that
-        // was dumped with it, which has run on since.
-        let ends_life = self.overwrites
-            && value.as_ref().zip(found.as_ref()).is_some_and(|(value, found)| {
-                given.is_none() || found.value != value || self.timers.has_another(name)
-            });
+        // A put alone is an edit, which keeps the timer that is there. Even an equal value's may be of
+        // another life, and no `seq` shows that, since the dump may be of another history.
+        let ends_life = self.overwrites && value.is_some() && found.is_some();
         let timer = match (value, &found) {
             (Some(_), _) if ends_life || found.is_none() => given,
             // Its key had ended when the dump was made, so this one is of another life.

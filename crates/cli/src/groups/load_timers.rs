@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use shardroot_client::GroupReader;
 use shardroot_groups::timers::Timer;
-use shardroot_store::{Bytes, Seq, limits};
+use shardroot_store::{Bytes, limits};
 
 /// A timer that is there stands for one of the dump if it has at most so much longer to run.
 const SLACK: Duration = Duration::from_secs(1);
@@ -46,16 +46,13 @@ pub struct Timers {
     given: BTreeMap<Name, Given>,
     run_out: BTreeSet<Name>,
     /// Those that the group had when the first was given, as after a load that was cut short. A key has
-    /// the least time that any had left, and the last `seq` at which one was set.
-    there: Option<BTreeMap<Name, (Duration, Seq)>>,
-    /// The dump's `seq`, if it is of this group, or else 0.
-    own_seq: Seq,
+    /// the least time that any had left.
+    there: Option<BTreeMap<Name, Duration>>,
 }
 
 impl Timers {
     /// Takes the hash of a dump's first line and of the group that gets it, if that line names a root.
-    pub fn begin(&mut self, first: Option<blake3::Hash>, own_seq: Option<Seq>) {
-        self.own_seq = own_seq.unwrap_or(0);
+    pub fn begin(&mut self, first: Option<blake3::Hash>) {
         self.start = first.map_or(Start::Put, Start::Unasked);
     }
 
@@ -85,9 +82,9 @@ impl Timers {
         if self.there.is_none() {
             let (there, mut dump) = (self.there.insert(BTreeMap::new()), group.dump().await?);
             while let Some(chunk) = dump.next().await?.filter(|it| it.entries.is_empty()) {
-                for Timer { lane, key, left, seq } in chunk.timers {
-                    let all = there.entry((lane, key)).or_insert((left, seq));
-                    *all = (left.min(all.0), seq.max(all.1));
+                for Timer { lane, key, left } in chunk.timers {
+                    let least = there.entry((lane, key)).or_insert(left);
+                    *least = left.min(*least);
                 }
             }
         }
@@ -112,12 +109,7 @@ impl Timers {
     /// The same as [`given`](Self::given), unless a timer there stands for it.
     pub fn lacking(&self, name: &Name) -> Option<Duration> {
         let there = self.there.as_ref().and_then(|it| it.get(name));
-        self.given(name).filter(|left| there.is_none_or(|it| it.0 > *left + SLACK))
-    }
-
-    /// Whether that key has a timer here which is not the very one that was dumped.
-    pub fn has_another(&self, name: &Name) -> bool {
-        self.there.as_ref().and_then(|it| it.get(name)).is_some_and(|it| it.1 > self.own_seq)
+        self.given(name).filter(|left| there.is_none_or(|it| *it > *left + SLACK))
     }
 
     /// Forgets that of `name`, which is saved.

@@ -101,6 +101,7 @@ pub struct FirstLine {
     pub positions: Option<IgnoredAny>,
     tenures: IgnoredAny,
     pub rules: Option<Vec<RuleField>>,
+    pub partial: bool,
     pub store: Option<String>,
     shards: Option<u32>,
     partition: Option<u32>,

@@ -108,7 +108,8 @@ impl GroupReader {
                 group: Some(group),
                 after_seq: seq,
                 is_whole: later == Later::Go,
-                only_adds: later == Later::Stay,
+                only_adds: matches!(later, Later::Stay | Later::Stayed),
+                has_ended: later == Later::Stayed,
             };
             match rpc(&node).take_back(request).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(false),

@@ -22,8 +22,11 @@ pub enum Later {
     Go,
     /// Any part, since it overwrites. Their keys are put in doubt.
     MayStay,
-    /// Every value. Their keys stand.
+    /// Every value. Their keys stand. Such a load stops at the first key that has another value, so it
+    /// may bring nothing back.
     Stay,
+    /// The same, once that load has saved its last key.
+    Stayed,
 }
 
 /// A walk that does so. The record of a commit that was not saved stands.
@@ -44,7 +47,8 @@ impl TakeBack {
         let own = |rest: &[u8]| copy.own_key(position, &[], rest);
         let stubs = (later == Later::Go).then(|| own(&[post::STUB]));
         // Only a record's timer shows where both are.
-        let records = (later != Later::Stay).then(|| timers::queue(copy, (position, &[])));
+        let only_adds = matches!(later, Later::Stay | Later::Stayed);
+        let records = (!only_adds).then(|| timers::queue(copy, (position, &[])));
         let all = [own(&[SPAN])].into_iter().chain(records).chain(stubs);
         let scans = all.map(|it| Scan::prefix(copy.first_shard, it).limit(PAGE)).collect();
         Self { copy, stem: own(&[]), scans, after, later, has_noted: false }
@@ -80,6 +84,7 @@ impl TakeBack {
         let last = get(&key)?.map(|it| records::decode::<Seq>(&it.value)).transpose()?;
         Ok(match self.later {
             Later::Go => Some(Commit::new().put(shard, key, records::encode(&self.after))),
+            Later::Stay => None,
             _ => last.filter(|it| *it < self.after).map(|_| Commit::new().delete(shard, key)),
         })
     }
@@ -129,11 +134,12 @@ impl TakeBack {
             keys::hex(&from[1..17]).is_some_and(|it| (it..span.version).contains(&self.after));
         Ok(match self.kind(&key) {
             _ if !counted || get(&key)?.is_some() => commit,
-            // Such a load stops at the first key that has another value, so the commit may not come back.
-            RECORD if self.later == Later::Stay => {
+            RECORD if matches!(self.later, Later::Stay | Later::Stayed) => {
                 self.put_timed(commit, key, once::in_doubt(&span.value).into())
             }
             RECORD => self.put_timed(commit, key, span.value),
+            // A stub has no form for doubt, and one without its letter would drop that letter's replay.
+            _ if self.later == Later::Stay => commit,
             _ => commit.put(self.copy.first_shard, key, span.value),
         })
     }

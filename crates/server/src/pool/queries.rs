@@ -10,7 +10,7 @@ use shardroot_groups::records::{Part, State, Survey};
 use shardroot_groups::timers::{self, Timer};
 use shardroot_groups::{Fleet, Host, Letters, Outbox, Positions};
 use shardroot_store::observer::Snapshot;
-use shardroot_store::{Bytes, Group, Item, Level, Scan, Seq, Store};
+use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::pb::groups_client::GroupsClient;
 use shardroot_wire::{Malformed, pb, status_of};
 use tokio::sync::Mutex;
@@ -202,9 +202,7 @@ impl Service {
         let ((ages, has_rules), head) = (aged.await?, Some(snapshot.head().into()));
         let first =
             pb::GroupChunk { head, has_letters, awaits_letters, has_rules, ..<_>::default() };
-        let deletes_end_timers = live.levels().level >= Level::SIX;
-        let group = group.into();
-        Ok((first, Dumping { snapshot, ages, scans, timers, deletes_end_timers, group }))
+        Ok((first, Dumping { snapshot, ages, scans, timers, group: group.into() }))
     }
 
     /// As [`copy_of`](Self::copy_of), but that handle has the bar of reads that begin now with this `header`.
@@ -245,7 +243,6 @@ struct Dumping {
     scans: VecDeque<Scan>,
     /// With the time on their clock.
     timers: Option<(Scan, u64)>,
-    deletes_end_timers: bool,
     group: Arc<Group>,
 }
 
@@ -256,8 +253,6 @@ impl Dumping {
     ) -> shardroot_store::Result<(Bytes, Option<Self>)> {
         let page = self.snapshot.scan(chunk_of(&scan))?;
         let found = page.entries.iter().filter_map(|it| Timer::of(it, now));
-        let found =
-            found.map(|it| if self.deletes_end_timers { it } else { Timer { seq: 0, ..it } });
         let timers = found.filter(|it| it.is_in(&self.group)).map(Into::into).collect();
         self.timers = page.cursor.map(|cursor| (scan.resume(cursor), now));
         Ok((frame(&pb::GroupChunk { timers, ..<_>::default() }), Some(self)))

@@ -26,6 +26,7 @@ impl Service {
         let later = match (request.is_whole, request.only_adds) {
             (true, _) => Later::Go,
             (false, false) => Later::MayStay,
+            (false, true) if request.has_ended => Later::Stayed,
             (false, true) => Later::Stay,
         };
         let mut walk = TakeBack::new(seat.copy, position, request.after_seq, later);

@@ -243,22 +243,24 @@ fn an_overwritten_key_has_no_timer_of_another_life() {
     }
 }
 
-/// Bug 1938.
+/// Bugs 1938 and 1954.
 #[test]
-fn an_equal_value_keeps_only_the_timer_that_was_dumped_with_it() {
+fn an_overwritten_equal_value_gets_the_dumps_timer() {
     let pool = Pool::start(1);
     for key in ["renewed", "same"] {
         pool.last(&format!("put --group=a {key} v --expire-after=5h"));
     }
     let mut lines = pool.call("dump --group=a").run().success().lines();
-    // As if four hours had passed since.
+    // As if it were of another history, in which both had later lives.
     lines[1..3].iter_mut().for_each(|timer| timer["expire_after"] = json!("9h"));
     let dump: String = lines.iter().map(|line| format!("{line}\n")).collect();
     pool.apply(&[json!({"group": "a", "ops": [{"op": "delete", "key": "renewed"}]})]);
     pool.last("put --group=a renewed v --expire-after=1h");
     for _ in 0..2 {
         pool.call("load --group=a --overwrite").input(dump.clone()).run().success();
-        assert_eq!(pool.hours_left(), [("same".into(), 5), ("renewed".into(), 9)]);
+        let mut left = pool.hours_left();
+        left.sort();
+        assert_eq!(left, [("renewed".into(), 9), ("same".into(), 9)]);
     }
 }
 
