@@ -318,3 +318,7 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1957 | [many machines](../clients/crowds-on-many-machines.md#what-stands-in-the-way) | With no injected fault, leaders on crowded virtual machines gave way 409 times in 330 s. In 17 of those the host had withheld under a fifth |
 | 1958 | the same | After a zone is killed, each light client sends about 500 packets. Commits on a starved machine then waited 6 s |
 | 1959 | the same | After that, ten leaders on one starved machine lost their leases beside a catalogue with no leader, and commits waited 13 s |
+| 1960 | the tester of the network path | Through tunnels, a failover from a paused leader took 1.1 s, against 0.27 before the client's waits followed its round trips |
+| 1961 | the same | By reading, a follower of 0.6.0 always reports one complainant, so a leader that its callers have lost may stay during an upgrade |
+| 1962 | the tester of the fixes | A node wrote two tables of a shard 8 to 20 s after its last commit, probably for a late flush. By reading, reads may also starve while commits keep catching up on a slow disk |
+| 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
