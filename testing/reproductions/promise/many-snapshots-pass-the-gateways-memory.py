@@ -1,6 +1,7 @@
 """900 callers start a feed with `snapshot` through one gateway, as the Go and Java examples do, and
-read it as fast as they can. The pool has one partition. The gateway must stay within `--memory` plus
-64 MiB. With `control` there are 20 feeds.
+read it as fast as they can. The pool has one partition, and the group is so large that snapshots
+outlast their turns. The gateway must stay within `--memory` plus 64 MiB. With `control` there are
+20 feeds.
 """
 
 import base64
@@ -33,7 +34,7 @@ def message(number):
 
 
 commits = (
-    {"group": "acme", "ops": [*map(message, range(n, n + 5000))]} for n in range(0, 80_000, 5000)
+    {"group": "acme", "ops": [*map(message, range(n, n + 5000))]} for n in range(0, 800_000, 5000)
 )
 run("apply", *pool.at, stdin=lines(commits))
 feeds = selectors.DefaultSelector()
@@ -41,8 +42,8 @@ for _ in range(FEEDS):
     feed = socket.create_connection(where, timeout=60)
     feed.sendall(b"GET /v1/watch?group=acme&snapshot HTTP/1.1\r\nHost: localhost\r\n\r\n")
     feeds.register(feed, selectors.EVENT_READ)
-until, taken = time.monotonic() + 20, 0
-while time.monotonic() < until:
+until, taken = time.monotonic() + 60, 0  # By then all have had their turn.
+while time.monotonic() < until and (taken <= 10 << 20 or peak_mib(gateway) <= MEMORY_MIB + 64):
     for ready, _ in feeds.select(0.1):
         data = b""
         with suppress(OSError):

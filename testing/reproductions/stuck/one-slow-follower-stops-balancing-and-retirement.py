@@ -1,6 +1,6 @@
 """pool.md: "a new partition fills by itself", and `retire` "moves every group off the partition".
 
-One follower's disk takes 200 ms to sync. No commit waits for it, and it stays some 20 commits behind. Its partition gets 100
+One follower's disk takes 700 ms to sync. No commit waits for it, and it stays some 70 commits behind. Its partition gets 100
 commits a second. A new partition must get a range within 30 s. If not, `cluster retire` is tried for 20 s more.
 With `control` that disk is as fast as the others.
 """
@@ -35,11 +35,12 @@ def moved() -> int:
 
 slow = next(n for n in pool.nodes(0) if roles()[pool.addrs[n]] == "follower")
 pool.kill(slow)
-pool.flags = () if "control" in sys.argv else ("--fsync-delay", "200ms")
+pool.flags = () if "control" in sys.argv else ("--fsync-delay", "700ms")
 pool.start(slow)
 need(within(60, lambda: sorted(roles().values()) == ["follower"] * 2 + ["leader"]), "no follower")
 saved: list[object] = []
 threading.Thread(target=write, daemon=True).start()
+need(within(30, lambda: len(saved) > 200), "no commits")  # Until then that follower keeps up.
 new = free_addrs(3)
 for n, addr in enumerate(new):
     spawn(
