@@ -4,7 +4,7 @@ Status: open
 Found by: the fixer of 1953
 
 **How it shows.** The scene of [1953](1953-refused-plain-load-drops-a-replayed-letter.md), but the receiver gets its later dump of one lane, with `--overwrite`. The letter was for another lane, and its replay is dropped.
-By reading, a load into the empty group does the same, a replay of the group's own keyed commit gets its old receipt, and after a plain load of a part that has the letter, the replay delivers it twice.
+By reading, a load into the empty group does the same, and a replay of the group's own keyed commit gets its old receipt. Plain loads have [1965](1965-plain-load-drops-a-replayed-letter-that-deletes.md) and [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md).
 
 **Cause.** A load of a group's own dump brings back all the stubs and records of that `seq`. Neither says which keys its commit wrote.
 

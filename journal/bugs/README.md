@@ -249,7 +249,7 @@ so a bug that touches two areas stands under only one.
 - [1875](1875-recipe-erases-a-group-and-then-refuses-for-a-harmless-rule.md) The recipe erases a group, and `load` then refuses for a harmless rule
 - [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
 
-## Letters (53)
+## Letters (55)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -304,8 +304,10 @@ so a bug that touches two areas stands under only one.
 - [1934](1934-letter-to-a-full-receiver-deletes-twice.md) A letter to a full receiver applied twice, and deleted a key that had been saved again
 - [1953](1953-refused-plain-load-drops-a-replayed-letter.md) A plain `load` that is refused, and puts no key, makes a replayed commit's letter vanish
 - [1956](1956-load-of-part-of-a-group-counts-all-its-letters.md) After a restore, an overwriting load of part of a group makes a replayed commit's letter vanish
+- [1965](1965-plain-load-drops-a-replayed-letter-that-deletes.md) After a restore, a plain load makes a replayed letter vanish that it did not bring back
+- [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md) After a restore and a plain load of one lane, a replayed letter applies twice
 
-## Retention, timers and holds (110)
+## Retention, timers and holds (111)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -417,6 +419,7 @@ so a bug that touches two areas stands under only one.
 - [1938](1938-loaded-equal-value-goes-with-another-lifes-timer.md) `load --overwrite` leaves a value with the shorter timer of another life of its key, if that life has an equal value
 - [1940](1940-gateways-of-two-releases-disagree-on-a-repeat.md) Across the upgrade, the repeat of a commit with a moved timer is still called another, at an old gateway or under an `id`
 - [1954](1954-loaded-equal-value-keeps-another-lifes-timer-in-another-history.md) `load --overwrite` leaves an equal value with another life's timer, in a second cluster or after a restore
+- [1967](1967-overwrite-postpones-a-live-timer.md) `load --overwrite` postpones a live key's timer
 
 ## Certificates and audit (33)
 
