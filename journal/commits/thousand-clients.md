@@ -114,3 +114,41 @@ These switches were timed on `0979e21d`, in single runs of 15 s. The same build 
 | Both of those† | 5.7 | 10.9, 10.0 | 9.8 | 30 | 46 |
 
 The client's turns lower the node's figure because on loopback the node pays for waking the client. So about 5 µs of a follower's 35, and probably of the floor's 24, would be the client machine's on a real network.
+
+## Where the time goes now
+
+These are single runs with ten generators, on two machines. The stages and threads of `db197f14` were taken only in its run whose host withheld 6%, so they stand beside those of `0979e21d`, whose host withheld 0.4%.
+Its two quiet runs of 120 s had medians of 4.6 and 4.5, p99s of 7.7 and 7.4, and reads' p99s of 9.1 and 8.6, on 106 and 123 µs a commit. That is 1.6 times the floor's median, and 2.2 times its p99.
+
+| | `0979e21d`, 40 s | `db197f14`, 120 s, withheld | The floor |
+|---|---|---|---|
+| A commit's median and p99 | 4.9, 9.5 | 6.2, 29.6 | 2.8, 3.4 |
+| A read's | 3.8, 10.6 | 7.2, 46.8 | 1.3, 1.8 |
+| A commit's mean inside the leader: the queue, order, write, record, sync, and then a follower | 0.7, 0.3, 0.5, 0.1, 1.5, 0.9 | 0.8, 0.4, 0.6, 0.1, 1.7, 1.5 | |
+| A read's mean inside a follower: gathering, its barrier, the queue and the answer | 0.1, 2.5, 0.02, 0.1 | 0.8, 4.3, 0.5, 0.3 | |
+| The leader's µs for a commit and five reads, and a follower's | 110, 124 | 113, 124 | 46, 67 |
+| Their cores are busy | 68%, 77% | 68%, 76% | 29%, 42% |
+| The leader's µs running + waiting for a core: callers | 60 + 33 | 59 + 43 | 21 + 3 |
+| … the network's thread; commit threads; syncs and the helper | 19 + 6; 20 + 9; 8 + 6 | 17 + 8; 22 + 14; 8 + 9 | 24 + 21 in all |
+| A follower's: callers | 87 + 31 | 85 + 45 | 58 + 8 |
+| … the network's thread; commit threads; syncs and the helper | 11 + 8; 14 + 13; 8 + 8 | 10 + 9; 14 + 17; 7 + 10 | 9 + 10 in all |
+| A client's µs for a request: its own thread; the one that makes and submits it | 38; 17 | 40; 18 | 8; 13 |
+
+| Percent of a thread's time | The kernel | tokio and futures | h2, hyper and tonic | Our code | The store | The allocator and copies | The rest |
+|---|---|---|---|---|---|---|---|
+| A follower's callers, `db197f14` | 60 | 7 | 1 | 13 | 5 | 6 | 8 |
+| The leader's callers, `db197f14` | 52 | 6 | 3 | 15 | 4 | 8 | 12 |
+| A client's own thread, `0979e21d` | 61 | 10 | 3 | 15 | | 4 | 7 |
+
+**Why the last are last.** The first second has a p99 of about 30 ms, which is most of the slowest hundredth in a short run. After that, threads wait for a core on nodes that are three quarters busy.
+So there is little slack. In the withheld run, the seconds' p99 was 7 to 10 for the first 18 s, and mostly 11 to 35 after. We did not record when the host took its share, and the two quiet runs had no such turn.
+
+## What stands in the way
+
+- **A lone read is within 1.5 times the floor, and 15 µs is under the floor.** Of its 34 µs, 21 are the kernel's, and 5.5 of those wake the client. Only fewer packets could reach 15.
+- **A client takes 50 µs, against 0.6.0's 70 and the floor's 21.** Half would be 35. About 5 make the load, and [the rest is mostly waking and sending](../clients/lone-requests.md#what-stands-in-the-way).
+- **At 50,000/s a follower has 80 µs for a commit.** The floor's callers alone take 54 of them, and our threads other than the callers 22. Ours carry the rate only because reads bunch, at a median wait of 16 to 22 ms.
+  The floor itself was never seen to hold it: one run had only two threads, and in two the host withheld 1.2 and 41%.
+- **Two copies are too full.** After a kill, the slow second has a p99 of 86 to 139, and the following ones mostly 11 to 20, with both copies 78 to 84% busy over the whole run. The failover is quick, and what is missing is capacity.
+- **3,000 clients** cost a follower 8% more for a read, which takes it to 81 to 83% busy, and their first five seconds have a p99 of 28 to 41.
+- **A host that withholds a third of the cores overloads two-core copies.** `archive` with few clients then had 0.6 and 1.1 million requests refused, in the one pair of runs that met that.
