@@ -613,7 +613,7 @@ so a bug that touches two areas stands under only one.
 - [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 
-## Feeds and observers (84)
+## Feeds and observers (85)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -699,6 +699,7 @@ so a bug that touches two areas stands under only one.
 - [1861](1861-mirrors-of-many-chats-use-up-the-descriptors.md) A mirror for each chat used up its process's descriptors
 - [1898](1898-namesake-stops-a-commit-whose-since-shows-it-is-new.md) A namesake stops a commit whose `since` shows that it is new
 - [1964](1964-three-scripts-miss-their-faults.md) Three scripts of open bugs can miss their faults
+- [1968](1968-test-sets-up-within-half-a-second.md) A test gives its set-up half a second
 
 ## Moves and retirement (79)
 

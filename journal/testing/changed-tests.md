@@ -332,3 +332,5 @@ A tester who wrote none of these read every older test that changed with the wor
 `an_equal_value_keeps_only_the_timer_that_was_dumped_with_it` is now `an_overwritten_equal_value_gets_the_dumps_timer`. It asserted that an equal value keeps a timer with a lower `seq`, which was bug 1954, and now asserts that both keys get the dump's. A tester found that **weaker:** it no longer holds an untouched timer to its deadline, which is now the expected failure of bug 1967.
 
 The scripts of 1776, 1824 and 1826 press harder, under the same limits (bug 1964). A tester who wrote none of that found them as strict.
+
+The test of a client that knows of a recreation no longer sets its scene within 500 ms (bug 1968). Nobody else has read that.

@@ -342,7 +342,10 @@ async fn a_client_that_knows_of_a_recreation_is_never_answered_by_the_old_nodes(
     let connect = || Client::new([&other.proxy(0).addr, &old.proxy(0).addr], config.clone());
     map.lock().partitions.extend(old.members[0].0.map.lock().partitions.clone());
     let (fresh, attached) = (connect().unwrap(), connect().unwrap());
-    attached.partition(1).commit(numbered(0)).await.unwrap();
+    // Only what must fail may depend on the short timeout.
+    old.client(0, Config::default()).partition(1).commit(numbered(0)).await.unwrap();
+    let has_stream = async || attached.partition(1).commit(Commit::new()).await.is_ok();
+    eventually("it commits at the old nodes", has_stream).await;
 
     let new = recreate(&map).await;
     enrol(&new);
@@ -362,8 +365,8 @@ async fn a_client_that_knows_of_a_recreation_is_never_answered_by_the_old_nodes(
 
     (0..3).for_each(|node| new.proxy(node).set(Flow::Open));
     eventually("the new nodes answer", async || fresh.partition(1).get(1, "k").await.is_ok()).await;
-    let refused = attached.partition(1).get(1, "k").await.unwrap_err();
-    assert!(refused.to_string().contains("make a new client"), "{refused}");
+    let refusal = async || attached.partition(1).get(1, "k").await.unwrap_err().to_string();
+    eventually("it is told why", async || refusal().await.contains("make a new client")).await;
 }
 
 #[tokio::test]
