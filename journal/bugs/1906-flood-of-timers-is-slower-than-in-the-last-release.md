@@ -9,6 +9,6 @@ Found by: the fixer of the timers
 
 **Fix.** None yet. The index stays, since it ended losses.
 
-**Test.** `stuck/flood-of-timers-is-slower-than-in-the-last-release`, which is expected to fail.
+**Test.** `stuck/flood-of-timers-is-slower-than-in-the-last-release`, which is expected to fail. Beside an optimized 0.6.0 it took 6.5 to 7.3 s against 1.7. CI's build of 0.6.0 is barely optimized, so there it may pass.
 
 **Cost.** None.

@@ -334,3 +334,5 @@ A tester who wrote none of these read every older test that changed with the wor
 The scripts of 1776, 1824 and 1826 press harder, under the same limits (bug 1964). A tester who wrote none of that found them as strict.
 
 The test of a client that knows of a recreation no longer sets its scene within 500 ms (bug 1968). Nobody else has read that.
+
+**Weaker:** the expected failure of 1906 may now pass in CI (fault 1969).

@@ -322,3 +322,4 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1961 | the same | By reading, a follower of 0.6.0 always reports one complainant, so a leader that its callers have lost may stay during an upgrade |
 | 1962 | the tester of the fixes | A node wrote two tables of a shard 8 to 20 s after its last commit, probably for a late flush. By reading, reads may also starve while commits keep catching up on a slow disk |
 | 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
+| 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |
