@@ -103,6 +103,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 
 | Entry | Decision |
 |---|---|
+| [chores](groups/chores.md) | Keeping a node's own work off replication's thread |
 | [retention](groups/retention.md) | Expiry by rule, erasure, and moving keys with their ages |
 | [clocks](groups/clocks.md) | Deleting by age when the clock may be wrong |
 | [group-retention](groups/group-retention.md) | Retention, erasure and observers by group |

@@ -63,7 +63,7 @@ pub trait Fleet {
     /// Waits.
     async fn sleep(&self, span: Duration);
 
-    /// Does long `work` where it holds up nothing else, such as the heartbeats of the node that leads.
+    /// Does long `work` where it holds up nothing else, such as the letters and timers of the same node.
     async fn aside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         work()
     }

@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, FutureExt};
 use shardroot_wire::Tls;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
+use crate::runtimes::chores;
 use crate::service::Service;
 use crate::{Backups, Replica, Scrub, monitor, net, pool};
 
@@ -67,6 +69,7 @@ pub struct Node {
     metrics_addr: Option<SocketAddr>,
     service: Arc<Service>,
     connections: TaskTracker,
+    background: TaskTracker,
     cut: DropGuard,
 }
 
@@ -137,25 +140,27 @@ impl Listener {
             self.max_connections,
             connections.clone(),
         ));
-        tokio::spawn(cut.clone().run_until_cancelled_owned(self.scrub.run(service.clone())));
+        let background = TaskTracker::new();
+        let begin = |chore: BoxFuture<'static, ()>| {
+            background.spawn_on(cut.clone().run_until_cancelled_owned(chore), chores::runtime());
+        };
+        begin(self.scrub.run(service.clone()).boxed());
         let is_backed_up = self.backups.is_some();
         if let Some(backups) = self.backups {
             service.replica.note_schedule(&backups.to);
             backups.start(service.clone(), cut.clone());
         }
-        tokio::spawn(
-            cut.clone().run_until_cancelled_owned(pool::keep(service.clone(), is_backed_up)),
-        );
-        tokio::spawn(cut.clone().run_until_cancelled_owned(crate::upgrade::watch(service.clone())));
-        let deferrals = crate::service::compact::defer_during_fetches(service.clone());
-        tokio::spawn(cut.clone().run_until_cancelled_owned(deferrals));
-        tokio::spawn(cut.clone().run_until_cancelled_owned(pool::control(service.clone())));
+        begin(pool::keep(service.clone(), is_backed_up).boxed());
+        begin(crate::upgrade::watch(service.clone()).boxed());
+        begin(crate::service::compact::defer_during_fetches(service.clone()).boxed());
+        begin(pool::control(service.clone()).boxed());
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());
             tokio::spawn(cut.clone().run_until_cancelled_owned(monitor));
             addr
         });
-        Node { addr: self.port.addr, metrics_addr, service, connections, cut: cut.drop_guard() }
+        let (addr, cut) = (self.port.addr, cut.drop_guard());
+        Node { addr, metrics_addr, service, connections, background, cut }
     }
 }
 
@@ -181,7 +186,8 @@ impl Node {
         // Peers' streams and callers that have stopped reading never end by themselves.
         timeout(FLUSH, self.connections.wait()).await.ok();
         drop(self.cut);
-        self.connections.wait().await;
+        self.background.close();
+        tokio::join!(self.connections.wait(), self.background.wait());
     }
 }
 

@@ -4,8 +4,10 @@
 //! to one of a few other threads, which does all its work from the socket on. So callers cannot hold
 //! up replication, and a node can take more of their requests than one core can decode. These
 //! threads share no runtime: tokio wakes an idle worker for each task that a busy one makes ready,
-//! which adds a third to their CPU. See journal/reads/callers-threads.md.
+//! which adds a third to their CPU. See journal/reads/callers-threads.md. Background work has
+//! threads of its own too, in [`chores`].
 
+pub(crate) mod chores;
 mod pace;
 mod wakes;
 

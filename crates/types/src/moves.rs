@@ -1,6 +1,7 @@
 //! Commits that move keys between stores with their versions, and that hold only where the keys are.
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 
 use crate::{Change, Commit, Expect, Op, Seq, ShardId};
 
@@ -87,20 +88,17 @@ impl Commit {
     pub fn replay(mut self, change: &Change) -> Self {
         let (seq, first) = (change.seq, self.ops.len());
         // The ranges in which a later operation of the change deletes its own puts.
-        let mut undone = Vec::new();
+        let mut undone = RangeSet::new();
         for op in change.ops.iter().rev().cloned() {
-            let is_undone = |at: ShardId, key: &Bytes| {
-                undone.iter().any(|(shard, start, end): &(ShardId, Bytes, Option<Bytes>)| {
-                    *shard == at && start <= key && end.as_ref().is_none_or(|end| key < end)
-                })
-            };
+            let is_undone = |shard, key: &Bytes| undone.contains(&Point::of(shard, Some(key)));
             self.ops.push(match op {
                 Op::Put { shard, key, .. } if is_undone(shard, &key) => continue,
                 Op::Put { shard, key, value } => Op::PutAt { shard, key, value, version: seq },
                 // No delete may reach the versions that later operations will bring.
                 Op::DeleteRange { shard, start, end, before_seq } => {
                     let before = before_seq.unwrap_or(Seq::MAX);
-                    undone.extend((before > seq).then(|| (shard, start.clone(), end.clone())));
+                    let range = Point::of(shard, Some(&start))..Point::of(shard, end.as_ref());
+                    undone.extend((before > seq && !range.is_empty()).then_some(range));
                     Op::DeleteRange { shard, start, end, before_seq: Some(before.min(seq)) }
                 }
                 Op::Expire { shard, pattern, before_seq } => {
@@ -111,5 +109,69 @@ impl Commit {
         }
         self.ops[first..].reverse();
         self
+    }
+}
+
+/// A place in the order of all shards' keys.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Point(u64, Bytes);
+
+impl Point {
+    /// With no `key`, it is the end of `shard`.
+    fn of(shard: ShardId, key: Option<&Bytes>) -> Self {
+        Self(u64::from(shard) + u64::from(key.is_none()), key.cloned().unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn puts_kept(ops: Vec<Op>) -> Vec<(ShardId, Bytes)> {
+        let replayed = Commit::new().replay(&Change { seq: 5, wall_micros: 0, ops }).ops;
+        let put =
+            |op| if let Op::PutAt { shard, key, .. } = op { Some((shard, key)) } else { None };
+        replayed.into_iter().filter_map(put).collect()
+    }
+
+    #[test]
+    fn a_replay_leaves_out_just_the_puts_that_a_later_range_delete_takes() {
+        let mut random = fastrand::Rng::with_seed(1775);
+        for _ in 0..2000 {
+            let op = |_| {
+                let [key, end] = [(); 2].map(|()| Bytes::from(vec![b'k'; random.usize(..6)]));
+                let shard = *random.choice(&[0, 1, ShardId::MAX]).unwrap();
+                let (end, before_seq) = (random.bool().then_some(end), random.u64(4..8));
+                let before_seq = Some(before_seq).filter(|it| *it < 7);
+                match random.bool() {
+                    true => Op::Put { shard, key, value: Bytes::new() },
+                    false => Op::DeleteRange { shard, start: key, end, before_seq },
+                }
+            };
+            let ops = Vec::from_iter((0..12).map(op));
+            let kept = ops.iter().enumerate().filter_map(|(at, op)| {
+                let Op::Put { shard: own, key, .. } = op else { return None };
+                let takes = |later: &Op| {
+                    matches!(later, Op::DeleteRange { shard, start, end, before_seq }
+                        if shard == own && start <= key && end.as_ref().is_none_or(|it| key < it)
+                            && before_seq.is_none_or(|it| it > 5))
+                };
+                (!ops[at..].iter().any(takes)).then(|| (*own, key.clone()))
+            });
+            assert_eq!(Vec::from_iter(kept), puts_kept(ops));
+        }
+    }
+
+    /// To compare each put with each later delete would take over 10^11 steps.
+    #[test]
+    fn a_replay_of_many_range_deletes_and_puts_ends() {
+        const LANES: usize = 500_000;
+        let reset = |lane: usize| {
+            let key = |last: u8| Bytes::from([&lane.to_be_bytes()[..], &[last]].concat());
+            let clear =
+                Op::DeleteRange { shard: 1, start: key(0), end: Some(key(1)), before_seq: None };
+            [clear, Op::Put { shard: 1, key: key(2), value: Bytes::new() }]
+        };
+        assert_eq!(puts_kept((0..LANES).flat_map(reset).collect()).len(), LANES);
     }
 }

@@ -50,7 +50,11 @@ pub(crate) async fn serve(listener: TcpListener, service: Arc<Service>) {
 
 async fn respond(service: &Arc<Service>, path: &str) -> Response<String> {
     let (status, kind, body) = match path {
-        "/metrics" => (StatusCode::OK, OPEN_METRICS, metrics::render(service).await),
+        "/metrics" => {
+            let service = service.clone();
+            let page = crate::runtimes::chores::run(async move { metrics::render(&service).await });
+            (StatusCode::OK, OPEN_METRICS, page.await)
+        }
         "/livez" => (StatusCode::OK, TEXT, "ok\n".into()),
         "/settledz" if service.replica.is_off_duty() => (StatusCode::OK, TEXT, "off duty\n".into()),
         "/readyz" | "/settledz" => match service.ready().await {

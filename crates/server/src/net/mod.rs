@@ -46,7 +46,7 @@ pub use permit::Permit;
 pub(crate) use streams::{Framed, frame};
 pub(crate) use who::Who;
 
-use crate::runtimes::{Desks, Place, rehome};
+use crate::runtimes::{Desks, Place, chores, is_desk, rehome};
 use crate::service::{Service, Single};
 use crate::top::Asked;
 use caller::Caller;
@@ -413,8 +413,20 @@ impl Front {
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
         request.extensions_mut().insert(caller.who.clone());
-        self.routes.clone().call(request).boxed()
+        let must_move = !is_desk() && is_chore(request.uri().path());
+        let mut routes = self.routes.clone();
+        match must_move {
+            true => chores::run(async move { routes.call(request).await }).boxed(),
+            false => routes.call(request).boxed(),
+        }
     }
+}
+
+/// Whether a call may be long work. Those of other services are replication's own, show that its
+/// thread lives, or leave their work to the store's threads.
+fn is_chore(path: &str) -> bool {
+    let service = path.strip_prefix("/shardroot.v1.").and_then(|it| it.split_once('/'));
+    service.is_some_and(|(service, _)| !matches!(service, "Peer" | "Cluster" | "Store"))
 }
 
 /// The next connection. Failures, such as running out of descriptors, pass.

@@ -22,12 +22,14 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_wire::{Names, Target, Tls};
 use tokio::io::DuplexStream;
+use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, mpsc};
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use crate::Replica;
+use crate::runtimes::chores;
 use connection::Connection;
 pub(crate) use connection::Purpose;
 pub(crate) use meter::Meter;
@@ -55,6 +57,7 @@ pub struct Peers {
 struct Home {
     replica: Weak<dyn Replica>,
     door: mpsc::UnboundedSender<DuplexStream>,
+    runtime: Handle,
 }
 
 /// Where a node is to be found.
@@ -81,7 +84,8 @@ impl Peers {
         replica: &Arc<dyn Replica>,
     ) -> mpsc::UnboundedReceiver<DuplexStream> {
         let (door, callers) = mpsc::unbounded_channel();
-        *self.home.lock() = Some(Home { replica: Arc::downgrade(replica), door });
+        let runtime = Handle::current();
+        *self.home.lock() = Some(Home { replica: Arc::downgrade(replica), door, runtime });
         callers
     }
 
@@ -144,9 +148,15 @@ impl Peers {
             let kept = Arc::<Kept>::default();
             all.insert(addr.into(), kept.clone());
             // No caller's limit ends the attempt, so a far node is reached by the next call.
-            tokio::spawn(self.clone().keep(addr.into(), found, kept.clone()));
+            self.runtime().spawn(self.clone().keep(addr.into(), found, kept.clone()));
             kept
         }))
+    }
+
+    /// Where a shared connection lives. Replication calls the catalogue on it, so no chore may hold it up.
+    fn runtime(&self) -> Handle {
+        let home = self.home.lock().as_ref().map(|home| home.runtime.clone());
+        home.filter(|_| chores::is_here()).unwrap_or_else(Handle::current)
     }
 
     fn is_usable(&self, addr: &str, kept: &Kept) -> bool {
@@ -176,7 +186,7 @@ impl Peers {
 
     /// How this node stands, and the way into it.
     fn own(&self) -> Option<(crate::Standing, mpsc::UnboundedSender<DuplexStream>)> {
-        let Home { replica, door } = self.home.lock().clone()?;
+        let Home { replica, door, .. } = self.home.lock().clone()?;
         Some((replica.upgrade()?.standing(), door))
     }
 

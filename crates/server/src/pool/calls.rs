@@ -28,6 +28,7 @@ impl Service {
         header: &pb::Header,
         Call { origin: meant, ask }: Call,
     ) -> Result<Result<(Origin, Reply)>, Status> {
+        crate::runtimes::chores::assert_apart();
         let standing = self.standing();
         if standing.role != pb::Role::Leader {
             return Err(self.redirect(Status::unavailable("this node does not lead")));

@@ -23,13 +23,14 @@ use tokio_util::bytes::Bytes;
 use tonic::Status;
 
 use crate::cluster::{blocking, catalogue, map};
+use crate::runtimes::chores;
 use crate::service::Service;
 
 /// After this long a node counts as hung, and the next is asked.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this long a read goes to the next node too.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
-/// A longer reply is decoded on another thread than replication's.
+/// A longer reply is decoded where it holds up no other chore.
 const LONG_REPLY: usize = 1 << 20;
 
 /// By partition, who answered last.
@@ -102,7 +103,7 @@ impl Links {
     }
 }
 
-/// A mover gets each change whole, so its reply can take longer than a leader may be silent.
+/// A mover gets each change whole, so its reply can take long enough to hold up other chores.
 pub(super) async fn encode(answer: Result<(Origin, Reply)>) -> Bytes {
     let ops = match &answer {
         Ok((_, Reply::Changes { changes, .. })) => changes.iter().map(|it| it.ops.len()).sum(),
@@ -121,6 +122,7 @@ async fn decode(reply: Bytes) -> Result<Result<(Origin, Reply)>, Status> {
 impl Fleet for Links {
     /// Every commit of the rules is conditional or the same each time, so any may be sent twice.
     async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
+        chores::assert_apart();
         let (service, standing) = (&self.0, self.0.standing());
         let name = map::name(partition);
         if (standing.partition, standing.role) == (partition, pb::Role::Leader) {
