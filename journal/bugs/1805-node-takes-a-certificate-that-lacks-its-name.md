@@ -1,6 +1,6 @@
 # 1805. Running nodes take a certificate that lacks their own name
 
-Status: open
+Status: fixed
 Found by: a trial as a new user
 
 **Trigger.** The nodes share one certificate, as `certs --hosts` makes it. The operator renews it, and leaves some machines out of `--hosts`.
@@ -9,8 +9,8 @@ Found by: a trial as a new user
 
 **Cause.** `Set::may_replace` in `crates/wire/src/tls/set.rs` asks only that the new certificate has any one name of the old one. It never looks at the node's own address. By reading, two machines' certificates that both list `localhost` pass for each other too.
 
-**Fix** (not tried). Give the reloader the host of `--advertise`, and require that name, at the start and at each reload.
+**Fix.** A node of a cluster gives its TLS settings the host of `--advertise`, and takes no certificate that lacks it. It does not start on one either. A node in no cluster has no recorded name, and still goes by its last certificate's. A gateway has none, and checks no name.
 
-**Elsewhere.** `node-refuses-its-mended-certificate` has the same cause. A wildcard in the old certificate turns the check off. The gateway's certificate.
+**Test.** `tls::a_node_that_knows_its_name_judges_a_renewal_by_that_alone`. Its script holds, with its control.
 
-**Test.** `stuck/node-takes-a-certificate-that-lacks-its-name`, which is expected to fail.
+**Cost.** A node that nobody could dial now fails to start.

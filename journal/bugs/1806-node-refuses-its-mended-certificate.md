@@ -1,6 +1,6 @@
 # 1806. A node that started on a wrong certificate refuses the right one
 
-Status: open
+Status: fixed
 Found by: a trial as a new user
 
 **Trigger.** Renew with `shardroot certs --dir certs`. It exits 0, and replaces the hosts with those of localhost. Restart one node. Then renew with the right `--hosts`.
@@ -9,8 +9,8 @@ Found by: a trial as a new user
 
 **Cause.** `Set::may_replace` in `crates/wire/src/tls/set.rs` compares with the old certificate's names, and not with the node's address. `--hosts` in `crates/cli/src/commands/certs.rs` has a default even when `peer.pem` exists.
 
-**Fix** (not tried). Check the node's own host, at the start too. With no `--hosts`, keep the names of the present `peer.pem`.
+**Fix.** As [1805](1805-node-takes-a-certificate-that-lacks-its-name.md). `certs` with no `--hosts` keeps those of `peer.pem`. A node with no leader that has just refused a peer's certificate, or whose own has expired, says that, and advises no recovery. A renewal still leaves the gateway's and the tenants' certificates alone.
 
-**Elsewhere.** That renewal also leaves `gateway.pem` and the tenants' certificates to expire, with no word.
+**Test.** `certs::a_renewal_keeps_the_hosts_and_a_node_starts_only_under_one_of_them` and `status::a_node_of_another_authority_blames_the_certificates_and_advises_no_recovery`. Its script holds, with its control.
 
-**Test.** `stuck/node-refuses-its-mended-certificate`, which is expected to fail.
+**Cost.** None.

@@ -12,7 +12,7 @@ use rcgen::{
     KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SanType, SerialNumber,
 };
 use shardroot_store::Group;
-use shardroot_wire::Right;
+use shardroot_wire::{Right, hosts_of};
 use time::{Duration, OffsetDateTime};
 use x509_parser::parse_x509_crl;
 use x509_parser::pem::{Pem, parse_x509_pem};
@@ -75,6 +75,17 @@ impl Authority {
         let mut params = params(&format!("Shardroot {role}"), hosts, LIFE)?;
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
         self.sign(params, role == Access::Peer, &role.to_string())
+    }
+
+    /// The hosts of the nodes' certificate, if there is one.
+    pub fn hosts(&self) -> io::Result<Option<Vec<String>>> {
+        let path = self.dir.join(format!("{}.pem", Access::Peer));
+        if !path.try_exists().map_err(|error| blame(&path, error))? {
+            return Ok(None);
+        }
+        let block = first_block(&path)?;
+        let cert = block.parse_x509().map_err(|error| blame(&path, error))?;
+        Ok(Some(hosts_of(&cert).collect()))
     }
 
     /// Writes `gateway.pem` and `gateway.key`, replacing any. It has the write role, and serves at `hosts`.

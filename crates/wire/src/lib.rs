@@ -46,7 +46,7 @@ pub use target::{
     PEER_STREAM_WINDOW, PING_AFTER, PING_TIMEOUT, STREAM_WINDOW, Target, pinging,
 };
 pub use task::{Task, edition_in, put_edition};
-pub use tls::{Grants, Right, Tls, TlsFiles, Trusted};
+pub use tls::{Grants, Right, Tls, TlsFiles, Trusted, hosts_of};
 
 /// The messages and services of package `shardroot.v1`.
 #[allow(missing_docs, clippy::all, reason = "generated")]

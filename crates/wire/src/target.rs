@@ -37,7 +37,7 @@ pub const BULK_PING_TIMEOUT: Duration = Duration::from_secs(300);
 /// A node's address, which has the form `HOST:PORT`.
 #[derive(Clone)]
 pub struct Target {
-    name: ServerName<'static>,
+    pub(crate) name: ServerName<'static>,
     endpoint: Endpoint,
 }
 

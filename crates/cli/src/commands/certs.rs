@@ -12,19 +12,17 @@ use shardroot_wire::{Right, TlsFiles};
 
 use crate::output::Output;
 
+const LOCAL: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
+
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("grants").args(["read", "write"]).multiple(true)))]
 pub struct Args {
     /// Where to write them. An authority that is already there is kept, and signs the new ones
     #[arg(long)]
     dir: PathBuf,
-    /// Every name and IP address that nodes are dialed by
-    #[arg(
-        long,
-        value_name = "HOST",
-        value_delimiter = ',',
-        default_value = "localhost,127.0.0.1,::1"
-    )]
+    /// Every name and IP address that nodes are dialed by [default: those of the peer.pem that is
+    /// there, or localhost,127.0.0.1,::1]
+    #[arg(long, value_name = "HOST", value_delimiter = ',')]
     hosts: Vec<String>,
     /// Renew nothing, and add this certificate to crl.pem, which is for --tls-crl
     #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
@@ -61,6 +59,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             grants.flat_map(|(right, all)| all.into_iter().map(move |it| (right, it.into_vec())));
         return print(authority.issue_limited(&name, &Vec::from_iter(grants))?, &name, out);
     }
+    let hosts = match hosts.is_empty() {
+        true => authority.hosts()?.unwrap_or_else(|| LOCAL.map(String::from).into()),
+        false => hosts,
+    };
     // The node's comes first: a bad host then stops the command before it replaces anything.
     for role in Access::ROLES.into_iter().rev() {
         let files = authority.issue(role, if role == Access::Peer { &hosts } else { &[] })?;

@@ -109,6 +109,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             None => without_flag(settings, listener.addr().to_string(), seat.as_ref(), &dir)?,
         };
         let addr = settings.advertise.clone();
+        if let (Some(tls), Some(_)) = (&settings.tls, &settings.cluster) {
+            tls.for_node_at(&addr)?;
+        }
         let ready = |head: Head| {
             tracing::info!(addr, dir = %dir.display(), head.seq, %head.root, "serving");
             args.store.note_history(&dir);

@@ -168,3 +168,18 @@ fn an_open_authority_keeps_others_out_of_its_folder() {
     let other = fs::File::open(dir.path()).unwrap();
     assert!(matches!(other.try_lock(), Err(fs::TryLockError::WouldBlock)));
 }
+
+#[test]
+fn a_renewal_keeps_the_hosts_and_a_node_starts_only_under_one_of_them() {
+    let (certs, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    shardroot(["certs", "--hosts", "db1,*.pool.example,10.0.0.1,::2"]).dir(&certs).run().success();
+    let made = shardroot(["certs"]).dir(&certs).run().success().lines();
+    let hosts = shardroot_server::certs::Authority::open(certs.path()).unwrap().hosts().unwrap();
+    assert_eq!(hosts.unwrap(), ["db1", "*.pool.example", "10.0.0.1", "::2"]);
+
+    let tls =
+        ["ca", "cert", "key"].map(|it| format!("--tls-{it}={}", made[0][it].as_str().unwrap()));
+    let serve = ["serve", "--cluster=c", "--listen=127.0.0.1:0", "--advertise=db2:7400"];
+    let serve = shardroot(serve.into_iter().chain(tls.iter().map(String::as_str)));
+    serve.dir(&data).run().fails_with(r#"it lacks the name "db2""#);
+}

@@ -1,6 +1,7 @@
 //! The operator's side of the `Cluster` service: calls to one node, one partition or all of them.
 
 use std::collections::HashSet;
+use std::io;
 use std::ops::Deref;
 use std::pin::pin;
 use std::sync::Arc;
@@ -120,7 +121,7 @@ impl Fleet {
                 Some(Ok(answer)) => break answer,
                 Some(Err(why)) => failures.push(why),
                 None => bail!(
-                    "no node gave the cluster's map: see why below, or add nodes to --addr{}",
+                    "no node gave the cluster's map: see why below, or name more nodes{}",
                     list(&failures)
                 ),
             }
@@ -350,7 +351,14 @@ fn plain(status: Status) -> Status {
         );
     }
     let causes = std::iter::successors(std::error::Error::source(&status), |it| it.source());
-    causes.last().map(|cause| Status::unavailable(cause.to_string())).unwrap_or(status)
+    let Some(cause) = causes.last() else { return status };
+    // A node that wants TLS answers a plain caller with an alert, which is no HTTP/2, and hangs up.
+    let is_cut = match cause.downcast_ref::<io::Error>() {
+        Some(it) => matches!(it.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset),
+        None => matches!(status.code(), Code::Internal | Code::Unknown | Code::Cancelled),
+    };
+    let hint = if is_cut { ". If the node uses TLS, check the --tls flags" } else { "" };
+    Status::unavailable(format!("{cause}{hint}"))
 }
 
 /// The node that leads, and what it said.

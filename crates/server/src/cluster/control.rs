@@ -229,7 +229,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     };
     let (mut standing, store) = {
         let view = shared.view.borrow();
-        (view.standing.clone(), view.store.clone())
+        (shared.explained(view.standing.clone()), view.store.clone())
     };
     standing.check_directory(store.as_ref());
     let seat = shared.seat.get().cloned();

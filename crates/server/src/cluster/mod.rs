@@ -288,7 +288,7 @@ impl Replica for Member {
     }
 
     fn standing(&self) -> Standing {
-        self.0.view.borrow().standing.clone()
+        self.0.explained(self.0.view.borrow().standing.clone())
     }
 
     fn changes(&self) -> BoxStream<'static, ()> {
@@ -427,6 +427,17 @@ impl View {
 }
 
 impl Shared {
+    /// Replication takes a peer that fails a handshake for one that is down, and advises accordingly.
+    fn explained(&self, mut standing: Standing) -> Standing {
+        if standing.role == pb::Role::Recovering
+            && standing.leader.is_none()
+            && let Some(why) = self.settings.tls.as_ref().and_then(Tls::trouble)
+        {
+            standing.detail = Some(format!("it has no leader. Mend the TLS files: {why}").into());
+        }
+        standing
+    }
+
     fn dispute(&self) -> Option<&'static str> {
         self.map.dispute(self.seat.get()?.partition)
     }

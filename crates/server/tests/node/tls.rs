@@ -295,6 +295,25 @@ async fn a_node_keeps_its_certificate_in_place_of_one_that_nobody_would_accept()
 }
 
 #[tokio::test]
+async fn a_node_that_knows_its_name_judges_a_renewal_by_that_alone() {
+    let site = Site::new();
+    let issue = |hosts: [&str; 2]| site.authority.issue(Access::Peer, &hosts.map(Into::into));
+    let tls = Tls::load(issue(["*.pool.old", "localhost"]).unwrap()).unwrap();
+    let error = tls.for_node_at("db2:7400").unwrap_err().to_string();
+    assert!(error.contains(r#"peer.pem: it lacks the name "db2""#), "{error}");
+    tls.for_node_at("db1.pool.old:7400").unwrap();
+    let (tls, first) = (tls.clone().for_node(), tls.certificate());
+
+    issue(["db2.pool.old", "localhost"]).unwrap();
+    // The key is replaced first, and that alone is refused too. So this waits for whole readings.
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    eventually("it is refused", async || tls.has_refused_files()).await;
+    assert!(tls.certificate() == first);
+    issue(["db1.pool.old", "elsewhere"]).unwrap();
+    eventually("it is taken up", async || tls.certificate() != first).await;
+}
+
+#[tokio::test]
 async fn a_file_that_hangs_stops_neither_a_node_nor_a_client() {
     let (site, dir) = (Site::new(), tempfile::tempdir().unwrap());
     let files = site.files(Access::Peer);

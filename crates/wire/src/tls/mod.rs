@@ -8,18 +8,24 @@ mod trusted;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::pki_types::{ServerName, UnixTime};
 use tokio_rustls::rustls::{Error, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 pub use self::grants::{Grants, Right};
 use self::reload::Loaded;
-use self::set::Set;
+pub use self::set::hosts_of;
+use self::set::{Holder, Set};
 pub use self::trusted::Trusted;
+use crate::Target;
+
+/// Longer than a node waits between two tries of a peer.
+const DISTRUST_LASTS: Duration = Duration::from_secs(10);
 
 /// Where a node's or a client's PEM files are.
 #[derive(Clone, Debug)]
@@ -54,6 +60,8 @@ struct Pems {
 pub struct Tls {
     paths: Paths,
     loaded: Arc<Mutex<Loaded>>,
+    /// When a node that it dialed last showed a certificate that does not pass, and why.
+    distrust: Arc<Mutex<Option<(Instant, String)>>>,
 }
 
 impl Tls {
@@ -65,13 +73,26 @@ impl Tls {
     /// The same, and refuses the certificates that the revocation lists in `crl` name.
     pub fn load_with_crl(files: TlsFiles, crl: Option<PathBuf>) -> io::Result<Self> {
         let paths = Paths { files, crl };
-        Ok(Self { loaded: reload::start(paths.clone())?, paths })
+        Ok(Self { loaded: reload::start(paths.clone())?, paths, distrust: Arc::default() })
     }
 
     /// From now on, takes up only certificates that a node can serve with.
     pub fn for_node(self) -> Self {
-        self.loaded.lock().is_for_node = true;
+        let mut loaded = self.loaded.lock();
+        if matches!(loaded.holder, Holder::Caller) {
+            loaded.holder = Holder::Node;
+        }
+        drop(loaded);
         self
+    }
+
+    /// The same for a node that is dialed at `addr`. It fails if the present one lacks that name.
+    pub fn for_node_at(&self, addr: &str) -> io::Result<()> {
+        let (name, mut loaded) = (Target::parse(addr)?.name, self.loaded.lock());
+        let checked = loaded.current(&self.paths).check_name(&name);
+        checked.map_err(|why| blame(&self.paths.files.cert, why))?;
+        loaded.holder = Holder::NodeCalled(name);
+        Ok(())
     }
 
     /// The server's side of a handshake. It requires a client certificate.
@@ -120,9 +141,26 @@ impl Tls {
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let set = self.current();
-        let stream = TlsConnector::from(set.client.clone()).connect(name.clone(), socket).await?;
+        let stream = TlsConnector::from(set.client.clone()).connect(name.clone(), socket).await;
+        let stream = stream.inspect_err(|error| self.note_distrust(&name, error))?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         Ok(Trusted::new(stream, self.clone(), set, chain, Some(name)))
+    }
+
+    fn note_distrust(&self, name: &ServerName<'_>, error: &io::Error) {
+        if Self::has_denied(error) {
+            let why = format!("it does not accept the certificate of {}: {error}", name.to_str());
+            *self.distrust.lock() = Some((Instant::now(), why));
+        }
+    }
+
+    /// Why this side's files may keep it from nodes that run, if it knows of a reason.
+    pub fn trouble(&self) -> Option<String> {
+        let lately = self.distrust.lock().clone().filter(|(at, _)| at.elapsed() < DISTRUST_LASTS);
+        let has_expired = || self.expiry().is_some_and(|it| it < UnixTime::now().as_secs() as i64);
+        lately
+            .map(|it| it.1)
+            .or_else(|| has_expired().then(|| "its own certificate has expired".into()))
     }
 
     /// The certificate that new connections present, in DER form.

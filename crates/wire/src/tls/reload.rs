@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 
-use super::{Paths, Pems, Set, blame};
+use super::{Holder, Paths, Pems, Set, blame};
 
 /// The pause between two readings of the files, and between two looks at the set's dates.
 const GAP: Duration = Duration::from_millis(200);
@@ -21,7 +21,7 @@ pub(super) struct Loaded {
     pems: Pems,
     set: Arc<Set>,
     dated_at: Instant,
-    pub is_for_node: bool,
+    pub holder: Holder,
     /// What the files hold now, if that is not in use. It is empty if they cannot be read.
     refused: Option<Pems>,
     /// When the reading began that is under way.
@@ -33,8 +33,8 @@ pub(super) fn start(paths: Paths) -> io::Result<Arc<Mutex<Loaded>>> {
     let pems = paths.read()?;
     let set = Arc::new(Set::parse(&paths, &pems)?);
     set.warn_of_gaps(&paths.files);
-    let (dated_at, is_for_node) = (Instant::now(), false);
-    let loaded = Loaded { pems, set, dated_at, is_for_node, refused: None, reading_since: None };
+    let (dated_at, holder) = (Instant::now(), Holder::Caller);
+    let loaded = Loaded { pems, set, dated_at, holder, refused: None, reading_since: None };
     let loaded = Arc::new(Mutex::new(loaded));
     let weak = Arc::downgrade(&loaded);
     thread::Builder::new().name("tls-files".into()).spawn(move || follow(&paths, &weak))?;
@@ -94,7 +94,7 @@ impl Loaded {
             if set.has_foreign_crl && pems.crl != self.pems.crl {
                 return Err(blame(&paths.files.ca, "the new revocation list is of none of these"));
             }
-            set.may_replace(&old, self.is_for_node).map_err(|why| blame(&paths.files.cert, why))?;
+            set.may_replace(&old, &self.holder).map_err(|why| blame(&paths.files.cert, why))?;
             set.warn_of_gaps(&paths.files);
             (self.pems, self.set) = (pems, Arc::new(set));
             tracing::info!(cert = %paths.files.cert.display(), "reloaded the TLS certificates");

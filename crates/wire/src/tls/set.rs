@@ -6,15 +6,17 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{io, slice};
 
-use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::client::{WebPkiServerVerifier, verify_server_name};
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{
     CertificateDer, PrivateKeyDer, ServerName, TrustAnchor, UnixTime,
 };
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
-use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use tokio_rustls::rustls::server::{
+    NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier,
+};
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{self, CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use x509_parser::certificate::X509Certificate;
@@ -26,6 +28,14 @@ use super::{Grants, Paths, Pems, TlsFiles, blame};
 
 /// The end of an intermediate that is revoked, or is beneath one. No clock comes before it.
 const REVOKED: i64 = i64::MIN;
+
+/// Who presents a certificate, and so what it must be good for.
+pub(super) enum Holder {
+    Caller,
+    /// One that is in no cluster, so only its certificate says what it is dialed by.
+    Node,
+    NodeCalled(ServerName<'static>),
+}
 
 pub(super) struct Set {
     pub client: Arc<ClientConfig>,
@@ -220,12 +230,27 @@ impl Set {
 
     /// Refuses to take the place of `old` if others could connect with that, and not with this.
     /// A set that never passed is no measure: the other side may trust other authorities.
-    pub fn may_replace(&self, old: &Self, is_for_node: bool) -> Result<(), String> {
-        let names = if is_for_node { old.names() } else { Vec::new() };
+    pub fn may_replace(&self, old: &Self, holder: &Holder) -> Result<(), String> {
+        let (is_for_node, names) = match holder {
+            Holder::Caller => (false, Vec::new()),
+            Holder::Node => (true, old.names()),
+            Holder::NodeCalled(name) => {
+                self.check_name(name)?;
+                (true, vec![name.clone()])
+            }
+        };
         match old.check_own(&names, is_for_node, old.parsed_at) {
             Ok(()) => self.check_own(&names, is_for_node, self.parsed_at),
             Err(_) => Ok(()),
         }
+    }
+
+    /// Fails if nobody who dials `name` would accept its certificate, whatever they trust.
+    pub fn check_name(&self, name: &ServerName<'_>) -> Result<(), String> {
+        let own = ParsedCertificate::try_from(self.own()).map_err(|error| error.to_string())?;
+        verify_server_name(&own, name).map_err(|_| {
+            format!("it lacks the name \"{}\", by which this node is dialed", name.to_str())
+        })
     }
 
     /// Judges its own certificate as the other side would. A node's must have one of `names`.
@@ -258,18 +283,22 @@ impl Set {
     /// The names that it can be dialed by, or none if a wildcard leaves them open.
     fn names(&self) -> Vec<ServerName<'static>> {
         let Ok((_, own)) = parse_x509_certificate(self.own()) else { return Vec::new() };
-        let listed = own.subject_alternative_name().ok().flatten();
-        let names = listed.iter().flat_map(|it| &it.value.general_names);
-        let names = names.filter_map(|name| match *name {
-            GeneralName::DNSName(name) => Some(ServerName::try_from(name.to_owned()).ok()),
-            GeneralName::IPAddress(ip) => {
-                let v4 = <[u8; 4]>::try_from(ip).map(IpAddr::from);
-                Some(v4.or(<[u8; 16]>::try_from(ip).map(IpAddr::from)).ok().map(Into::into))
-            }
-            _ => None,
-        });
+        let names = hosts_of(&own).map(|host| ServerName::try_from(host).ok());
         names.collect::<Option<_>>().unwrap_or_default()
     }
+}
+
+/// The names and IP addresses that `certificate` serves at.
+pub fn hosts_of<'a>(certificate: &'a X509Certificate<'_>) -> impl Iterator<Item = String> + 'a {
+    let listed = certificate.subject_alternative_name().ok().flatten();
+    listed.into_iter().flat_map(|it| &it.value.general_names).filter_map(|name| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        GeneralName::IPAddress(ip) => {
+            let v4 = <[u8; 4]>::try_from(ip).map(IpAddr::from);
+            Some(v4.or(<[u8; 16]>::try_from(ip).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    })
 }
 
 fn has_passed(end: i64, now: UnixTime) -> bool {
