@@ -16,7 +16,7 @@ tlsSecret: ""
 partitions: 1
 sparesPerZone: 1
 shards: 4096
-# Whether `helm install` creates the pool. Turn it off to restore backups instead.
+# Whether `helm install` creates the pool, or the upgrade that mends a failed install. Turn it off to restore backups instead.
 create: true
 
 node:

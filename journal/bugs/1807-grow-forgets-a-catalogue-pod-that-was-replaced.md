@@ -1,6 +1,6 @@
 # 1807. `cluster grow` never enrols a catalogue pod, and in the end loses the catalogue
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Trigger.** A catalogue pod's machine is lost. A node pod that was a spare takes its place. The catalogue pod starts again blank, as the manual says.
@@ -9,8 +9,8 @@ Found by: the tester of the operator's tools
 
 **Cause.** `grow` in `crates/control/src/admin/grow.rs` asks only `args.catalogue` for the map, and enrols only `args.nodes`. `Look::assign` gives the catalogue any spare of the zone.
 
-**Fix** (not tried). Ask the nodes for the map too. Move the catalogue back onto a blank catalogue pod, and enrol the freed node.
+**Fix.** `grow` asks the other nodes for the map if the catalogue's first three have none, also before it creates anything. A blank node of `--catalogue` gets its place back. To enrol it as a spare was turned down, since it may be too small for a partition. `grow` names the node that stood in, which is a spare again once its directory is empty.
 
-**Elsewhere.** `found` asks the same three. The chart's `seeds` assume them too.
+**Test.** `grow::the_catalogue_goes_back_to_a_blank_node_of_its_own_and_frees_the_one_that_stood_in` and `grow::a_pool_is_found_though_no_node_of_its_first_catalogue_answers`. The script now wipes the node that is named, and then holds, with `one` and its control.
 
-**Test.** `stuck/grow-forgets-a-catalogue-pod-that-was-replaced`, which is expected to fail.
+**Cost.** The operator deletes a second claim and upgrades again.

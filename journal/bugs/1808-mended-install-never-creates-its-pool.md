@@ -1,6 +1,6 @@
 # 1808. A first install that `helm upgrade` mends never creates its pool
 
-Status: open
+Status: fixed
 Found by: a tester of 0.6.0
 
 **Trigger.** The first `helm install` has a mistake, such as more cores than any machine has, so its nodes stay pending. The operator mends the value with `helm upgrade`.
@@ -9,8 +9,8 @@ Found by: a tester of 0.6.0
 
 **Cause.** `deploy/chart/templates/grow.yaml` gives `--create` only if `.Release.IsInstall`. The upgrade deletes that job, and no later one has the flag.
 
-**Fix.** Not tried. Give `--create` on an upgrade too, while `create` is true and `lookup` finds that no earlier job has succeeded.
+**Fix.** An upgrade's job has `--create` if the job that it replaces had it, and did not succeed.
 
-**Elsewhere.** A wrong image, zone or Secret should end the same way.
+**Test.** `testing/kubernetes`, whose trial release now begins with that mistake. It also checks that a later upgrade has no `--create`. It replaces the script.
 
-**Test.** `stuck/mended-install-never-creates-its-pool`, which is expected to fail.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # 1809. Under a real kubelet's hosts file, uninstalled pods do not stop
 
-Status: open
+Status: fixed
 Found by: a tester of 0.6.0
 
 **Trigger.** `helm uninstall`, where each pod's `/etc/hosts` has its own full name. A real kubelet writes that line for every pod of a StatefulSet, in `managedHostsFileContent`. The project's stand-in does not, so the script adds it.
@@ -9,8 +9,8 @@ Found by: a tester of 0.6.0
 
 **Cause.** The hook in `deploy/chart/templates/nodes.yaml` asks `getent hosts "$NODE_HOST"`, which always succeeds from that file.
 
-**Fix.** Not tried. Look up the peers' Service, or use `getent -s dns`. Have the stand-in write the pod's own line.
+**Fix.** The hook looks up the peers' Service. The stand-in for the kubelet now gives each pod a hosts file with its own name.
 
-**Elsewhere.** The deletion of the namespace runs the same hook.
+**Test.** `testing/kubernetes`, at its uninstall. It replaces the script. No real kubelet or DNS server was run.
 
-**Test.** `stuck/uninstalled-pods-wait-a-day-to-stop`, which is expected to fail.
+**Cost.** None.

@@ -277,6 +277,7 @@ def run(trial: Trial) -> None:
     trial.until("no lingering", lambda: trial.shardroot("cluster", "auto", "--linger=0"))
     system(*trial.apply("upgrade", "prod", "partitions=2"))
     partitions = trial.await_pool(2)
+    assert "--create" not in trial.kubelet.current("prod-grow-2")[0].sandbox.container["args"]
     assert len(partitions) == 3
     assert sorted(it["zone"] for it in trial.shardroot("cluster", "spare", "list")) == sorted(ZONES)
     assert "cannot fall" in call(trial.apply("upgrade", "prod", "partitions=1")).stderr
@@ -296,8 +297,10 @@ def run(trial: Trial) -> None:
 
     system(*trial.helm("uninstall", "prod"))
     small = "trial=true,zones=null,gateway.replicas=0,node.args=null,backup.to="
-    system(*trial.apply("install", "trial", small))
-    assert len(trial.await_pool(1, "trial")) == 2
+    # No machine has so many cores, and the upgrade that mends this must create the pool.
+    system(*trial.apply("install", "trial", f"{small},node.resources.requests.cpu=200"))
+    system(*trial.apply("upgrade", "trial", small))
+    assert len(trial.await_pool(2, "trial")) == 2
     trial.until("the uninstalled pods have gone", lambda: not trial.kubelet.current("prod-"))
     system(*trial.apply("install", "prod", "partitions=2"))
     assert trial.await_pool(1)[0] == partitions[0]

@@ -28,6 +28,7 @@ class Pod:
         self.name: str = self.metadata["name"]
         self.path = f"/api/v1/namespaces/{self.metadata['namespace']}/pods/{self.name}"
         self.sandbox = Sandbox(kubelet.api, kubelet.folder, pod, number)
+        self.sandbox.publish(kubelet.names)
         self.deleted, self.is_gone = threading.Event(), False
         self.process: subprocess.Popen[str] | None = None
         self.exits: list[int] = []
@@ -110,8 +111,7 @@ class Kubelet:
         self.held_down: set[str] = set()
         self.failures: list[str] = []
         self.stopped = threading.Event()
-        (folder / "etc").mkdir()
-        (folder / "etc/nsswitch.conf").write_text("hosts: files\n")
+        self.names = ""
         make_bridge()
         self.thread = self._spawn(self._follow)
 
@@ -162,8 +162,10 @@ class Kubelet:
             domain = f"{metadata['labels']['kubernetes.io/service-name']}.{metadata['namespace']}"
             for end in part["endpoints"] or []:
                 if "hostname" in end and end["conditions"]["ready"]:
-                    lines.append(
-                        f"{end['addresses'][0]} {end['hostname']}.{domain}.svc.cluster.local\n"
+                    names = (
+                        f"{it}.svc.cluster.local" for it in (f"{end['hostname']}.{domain}", domain)
                     )
-        (self.folder / "etc/next").write_text("".join(lines))
-        (self.folder / "etc/next").replace(self.folder / "etc/hosts")
+                    lines += (f"{end['addresses'][0]} {name}\n" for name in names)
+        self.names = "".join(lines)
+        for pod in self.current(""):
+            pod.sandbox.publish(self.names)

@@ -37,7 +37,9 @@ class Sandbox:
 
         image = folder / "images" / self.container["image"]
         binds = [(Path("/usr"), "/usr", True), (image, "/usr/local/bin", True)]
-        binds += [(folder / "etc", "/etc", True)]
+        (self.home / "etc").mkdir(parents=True)
+        (self.home / "etc/nsswitch.conf").write_text("hosts: files\n")
+        binds += [(self.home / "etc", "/etc", True)]
         for mount in self.container["volumeMounts"]:
             binds.append((self._volume(mount["name"]), mount["mountPath"], "readOnly" in mount))
         for target in ("/proc", "/dev", "/sys", *(target for _, target, _ in binds)):
@@ -60,6 +62,15 @@ class Sandbox:
         system("ip", "link", "set", link, "master", BRIDGE, "up")
         inside = f"address add {self.ip}/16 dev eth0\nlink set eth0 up\nlink set lo up\n"
         system("nsenter", "--net", "--target", self.holder.pid, "ip", "-batch", "-", input=inside)
+
+    def publish(self, names: str) -> None:
+        """Write the hosts file. It has the pod's own name, and `names` stand for DNS."""
+        spec, space = self.pod["spec"], self.pod["metadata"]["namespace"]
+        if "subdomain" in spec:
+            own = f"{spec['hostname']}.{spec['subdomain']}.{space}.svc.cluster.local"
+            names = f"{self.ip} {own}\n{names}"
+        (self.home / "etc/next").write_text(names)
+        (self.home / "etc/next").replace(self.home / "etc/hosts")
 
     def _field(self, path: str) -> str:
         metadata = self.pod["metadata"]

@@ -113,8 +113,8 @@ spec:
             httpGet: {path: /settledz, port: metrics}
             periodSeconds: 2
             timeoutSeconds: 5
-          # The stop waits until the partition's other copies are sound, unless the node's name has
-          # gone, as after an uninstall.
+          # The stop waits until the partition's other copies are sound, unless the peers' Service has
+          # gone, as after an uninstall. The pod's own name stays in its hosts file.
           lifecycle:
             preStop:
               exec:
@@ -125,7 +125,7 @@ spec:
                     until shardroot cluster drain "$NODE_HOST:7400" --wait=15s {{ include "shardroot.tlsFlags" $ }} \
                       --addr="$NODE_HOST:7400,{{ include "shardroot.seeds" $ }}"
                     do
-                      getent hosts "$NODE_HOST" || { sleep 15 && getent hosts "$NODE_HOST"; } || exit 0
+                      getent hosts "${NODE_HOST#*.}" || { sleep 15 && getent hosts "${NODE_HOST#*.}"; } || exit 0
                       sleep 1
                     done
           volumeMounts:

@@ -13,6 +13,7 @@ use shardroot_wire::pb::{ClusterMap, Description, Placement, Spare};
 use super::add_partition::{self, Addition};
 use super::fleet::{self, ASKING, Fleet, Patience};
 use super::judges::Judges;
+use super::replace::{Replacement, replace};
 use super::topology::{Machine, Topology, check_partition};
 use super::{create, init, pool, spares, zones};
 use crate::map::{self, CATALOGUE};
@@ -37,7 +38,7 @@ pub async fn grow(fleet: &Fleet, args: &Growth) -> Result<(ClusterMap, Vec<Spare
     if args.may_create {
         found(fleet, args).await?;
     }
-    let mut map = fleet.map_from(&args.catalogue, ASKING).await?;
+    let mut map = ask_for_map(fleet, args).await?;
     let name = map.cluster.clone().unwrap_or_default().name;
     ensure!(name == args.cluster, "that catalogue is of cluster \"{name}\", not {}", args.cluster);
     // Only they are sure to have the plan of an interrupted run.
@@ -51,13 +52,17 @@ pub async fn grow(fleet: &Fleet, args: &Growth) -> Result<(ClusterMap, Vec<Spare
     pool::found(fleet, &map, patience).await?;
 
     let enrolled = spares::change(fleet, &map, <_>::default(), patience).await?;
+    bring_catalogue_back(fleet, &mut map, &enrolled, args).await?;
     let is_enrolled = |addr: &str| enrolled.iter().any(|spare| spare.addr == addr);
     let strangers =
         args.nodes.iter().filter(|it| fleet::find(&map, it).is_err() && !is_enrolled(it));
     let (answers, silent) = await_answers(fleet, strangers.cloned().collect(), patience).await;
     // One that was retired or replaced keeps its seat until someone empties its directory.
-    let blank = answers.iter().filter(|it| it.seat.is_none() && it.head.is_none());
-    let mut free = blank.map(machine).collect::<Result<Vec<_>>>()?;
+    let (blank, used): (Vec<_>, Vec<_>) = answers.iter().partition(|it| is_blank(it));
+    for Description { addr, .. } in used {
+        tracing::warn!("{addr} holds no copy now, and can be a spare once its directory is empty");
+    }
+    let mut free = blank.into_iter().map(machine).collect::<Result<Vec<_>>>()?;
     let unused =
         enrolled.iter().filter(|it| it.replaces.is_none() && args.nodes.contains(&it.addr));
     free.extend(unused.map(|it| Machine {
@@ -89,6 +94,47 @@ pub async fn grow(fleet: &Fleet, args: &Growth) -> Result<(ClusterMap, Vec<Spare
     Ok((map, spares))
 }
 
+/// Spares may have taken the place of every node that the catalogue began with.
+async fn ask_for_map(fleet: &Fleet, args: &Growth) -> Result<ClusterMap> {
+    if let Ok(map) = fleet.map_from(&args.catalogue, ASKING).await {
+        return Ok(map);
+    }
+    let map = fleet.map_from(&[&args.catalogue[..], &args.nodes].concat(), ASKING).await;
+    map.map_err(|error| anyhow!("{error:#}\nIf they are blank and the pool is new, give --create"))
+}
+
+/// Gives each blank node of `args.catalogue` the place of the spare that stood in for it. It cannot be
+/// a spare itself, since it may be too small for a partition.
+async fn bring_catalogue_back(
+    fleet: &Fleet,
+    map: &mut ClusterMap,
+    spares: &[Spare],
+    args: &Growth,
+) -> Result<()> {
+    for addr in args.catalogue.iter().filter(|addr| spares.iter().all(|it| it.addr != **addr)) {
+        if fleet::find(map, addr).is_ok() {
+            continue;
+        }
+        let Some(node) = fleet.describe(addr, ASKING).await.ok().filter(is_blank) else { continue };
+        let stand_in = map::placement(map, CATALOGUE)
+            .into_iter()
+            .flat_map(|it| &it.hosts)
+            .find(|it| args.nodes.contains(&it.addr) && are_one_zone(&it.zone, &node.zone));
+        if let Some(old) = stand_in.map(|it| it.addr.clone()) {
+            // It has just answered blank, so its former self has been wiped.
+            let (new, off, patience) = (addr.clone(), vec![addr.clone()], args.patience);
+            let replacement = Replacement { old, new, zone: None, off, patience };
+            let placement = replace(fleet, map.clone(), &replacement).await?;
+            map::merge(map, [placement]);
+        }
+    }
+    Ok(())
+}
+
+fn is_blank(node: &Description) -> bool {
+    node.seat.is_none() && node.head.is_none()
+}
+
 /// Creates partition 0 and the catalogue, unless the catalogue has been created.
 async fn found(fleet: &Fleet, args: &Growth) -> Result<()> {
     let meet = async |addrs: &[String]| {
@@ -97,7 +143,7 @@ async fn found(fleet: &Fleet, args: &Growth) -> Result<()> {
     };
     let catalogue = meet(&args.catalogue).await?.iter().map(machine).collect::<Result<Vec<_>>>()?;
     let has_catalogue = |map| map::placement(map, CATALOGUE).is_some_and(|it| it.version > 0);
-    if fleet.map_from(&args.catalogue, ASKING).await.as_ref().is_ok_and(has_catalogue) {
+    if ask_for_map(fleet, args).await.as_ref().is_ok_and(has_catalogue) {
         return Ok(());
     }
     check_partition(&catalogue, COPIES).map_err(|why| anyhow!("in the catalogue, {why}"))?;

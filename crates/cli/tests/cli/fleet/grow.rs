@@ -61,3 +61,32 @@ fn a_node_with_no_zone_is_named_before_anything_is_created() {
     grow(&rig, 6, 1).args(["--create"]).run().fails_with(&refusal);
     grow(&rig, 6, 1).run().fails_with("blank");
 }
+
+#[test]
+fn the_catalogue_goes_back_to_a_blank_node_of_its_own_and_frees_the_one_that_stood_in() {
+    let mut rig = zoned(9);
+    grow(&rig, 9, 1).args(["--create"]).run().success();
+    rig.call(&["cluster", "spare", "remove", &rig.addr(6)]).run().success();
+    rig.destroy(0);
+    rig.call(&["cluster", "replace", &rig.addr(0), &rig.addr(6)]).run().success();
+    rig.flags = vec!["--zone=z0".into()];
+    rig.start(0);
+
+    let back = grow(&rig, 9, 1).run().success();
+    let catalogue = back.lines().into_iter().find(|it| it["partition"] == "catalogue").unwrap();
+    assert!(catalogue.to_string().contains(&rig.addr(0)), "{catalogue}");
+    assert!(back.stderr.contains(&format!("{} holds no copy", rig.addr(6))), "{}", back.stderr);
+    rig.destroy(6);
+    rig.start(6);
+    let mut lines = grow(&rig, 9, 1).run().success().lines();
+    lines.sort_by_key(|it| it["zone"].to_string());
+    assert_eq!(spares(&lines), [6, 7, 8].map(|machine| rig.addr(machine)));
+}
+
+#[test]
+fn a_pool_is_found_though_no_node_of_its_first_catalogue_answers() {
+    let rig = zoned(6);
+    grow(&rig, 6, 1).args(["--create"]).run().success();
+    let lost = ["cluster", "grow", "--cluster=test", "--partitions=1", "--catalogue", &rig.addr(9)];
+    shardroot(lost).args((3..6).map(|machine| rig.addr(machine))).run().success();
+}
