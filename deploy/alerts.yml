@@ -41,7 +41,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Restart it, or replace it."
+          summary: "{{ $labels.instance }} does not answer. Restart it, or replace it. If its partition is retired, stop scraping it."
 
       - alert: ShardrootNodeNotReady
         expr: >-

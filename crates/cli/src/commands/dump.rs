@@ -166,7 +166,7 @@ impl Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let printed = print(args, out);
     if let Some(error) = printed.as_ref().err().filter(|error| !error.is::<ReaderGone>()) {
-        out.line(&serde_json::json!({"error": "incomplete", "message": error.to_string()})).ok();
+        out.line(&serde_json::json!({"error": "incomplete", "message": format!("{error:#}")})).ok();
     }
     printed
 }

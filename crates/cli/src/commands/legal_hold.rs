@@ -16,6 +16,10 @@ use crate::output::Output;
 use crate::{progress, runtime};
 
 /// How often it looks whether a hold is secured.
+const UNSECURED: &str =
+    "the hold is in force, but a copy or the backups still lack it: see `cluster status`";
+/// A pipe sees no spinner, so a wait of this length is logged.
+const LONG_WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
@@ -120,7 +124,7 @@ impl Hold {
             false => group.set_legal_hold(&self.name).await?,
         }
         let _spinner = progress::spinner("in force; waiting until every copy and a backup have it");
-        let began = Instant::now();
+        let (began, mut has_said) = (Instant::now(), false);
         loop {
             let found = self.find(&group).await?;
             let hold =
@@ -129,10 +133,10 @@ impl Hold {
                 return Ok(hold);
             }
             // A backup may be long in coming, so only a timeout that was given counts.
-            ensure!(
-                self.remote.timeout.is_none_or(|it| began.elapsed() < it.0),
-                "the hold is in force, but a copy or the backups still lack it: see `cluster status`"
-            );
+            ensure!(self.remote.timeout.is_none_or(|it| began.elapsed() < it.0), UNSECURED);
+            if began.elapsed() >= LONG_WAIT && !std::mem::replace(&mut has_said, true) {
+                tracing::warn!("still waiting: {UNSECURED}");
+            }
             tokio::time::sleep(POLL).await;
         }
     }

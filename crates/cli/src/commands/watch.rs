@@ -84,7 +84,8 @@ impl Start {
 }
 
 fn read_cursor(given: &str) -> Result<Start> {
-    Start::parse(given.strip_prefix('@').map_or(Ok(given.into()), std::fs::read_to_string)?.trim())
+    let text = given.strip_prefix('@').map_or(Ok(given.into()), std::fs::read)?;
+    Start::parse(str::from_utf8(crate::json::without_mark(&text))?.trim())
 }
 
 /// The date of `--since`, until a later commit has come. The feed may start before that one: a node's

@@ -51,8 +51,10 @@ impl Restore<'_> {
         let (saved, given) = (self.archive.map.placements.len(), self.topology.partitions.len());
         ensure!(
             saved == given,
-            "the backups are of {saved} partitions, and this topology has {given}: give it as many, \
-             counting any that was still retiring"
+            "the backups are of {} partitions, and this topology has {}: give it as many, \
+             counting any that was still retiring",
+            map::live(&self.archive.map).count(),
+            self.topology.partitions.iter().filter(|it| !it.is_empty()).count()
         );
         let (retired, live): (Vec<u32>, Vec<u32>) =
             partitions.iter().partition(|it| self.topology.partitions[**it as usize].is_empty());
