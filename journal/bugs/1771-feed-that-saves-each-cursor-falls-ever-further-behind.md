@@ -1,6 +1,6 @@
 # 1771. A feed whose consumer saves each cursor falls ever further behind
 
-Status: open
+Status: fixed
 Found by: the tester of the pool
 
 **Trigger.** No fault. A group gets 100 small commits a second. Its consumer takes 50 ms for each batch, whatever its size.
@@ -9,8 +9,8 @@ Found by: the tester of the pool
 
 **Cause.** The live fan sends a batch every 2 ms, and those queue in the stream's window of 2 MiB. `Watch::next_with` in `crates/client/src/history.rs` takes one. `Feed::poll_next` in `crates/groups/src/feed/mod.rs` takes one answer from each stream. So no batch grows until that is full.
 
-**Fix** (not tried). Have the client join all the batches that have arrived, up to a size.
+**Fix.** `Watch` joins the batches that have arrived, up to an eighth of its stream's window. Feeds of groups, plain feeds and mirrors all read through it. A consumer of `watch`'s or a gateway's lines gets a cursor for each batch that was written, and must itself skip to the last that it has read.
 
-**Elsewhere.** `mirror` and plain feeds should lag alike.
+**Test.** `feeds::batches_that_have_waited_for_their_consumer_come_as_one`.
 
-**Test.** `stuck/feed-that-saves-each-cursor-falls-ever-further-behind`, which is expected to fail.
+**Cost.** One more poll of the stream for each batch.

@@ -1,6 +1,6 @@
 # 1826. Many feeds take a gateway to twice its `--memory`
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
 **Trigger.** Plain use. 900 callers start a feed with `snapshot`, as the Go and Java examples do, of a group of 20 MB. They read promptly.
@@ -9,8 +9,8 @@ Found by: the tester of the clients
 
 **Cause.** Fairly sure. Each feed's dump has a window and decoded chunks of its own (`Nodes::dump` in `crates/client/src/groups/feed.rs`), which nothing counts until its caller is slow. So the excess is for each feed. An idle feed also takes about 250 KiB, and is counted as 128 (`FEED_BYTES` in `crates/cli/src/gateway/watch.rs`). Where that goes was not traced.
 
-**Fix.** Not tried. Take a dump's room before asking for it, and let dumps take turns. Measure an idle feed, and count that.
+**Fix.** A gateway reads one snapshot at a time for each 24 MiB, and each takes the room of its window before it is asked for. Each chunk takes its room at its length prefix, as batches do. That deletes the special case for slow readers. The script's peak is 162 MiB. 2,000 idle feeds took 121 KiB each, within the 128 that are counted, so that figure stays.
 
-**Elsewhere.** A feed of all groups is counted once, and has a stream for each partition.
+**Test.** `promise/many-snapshots-pass-the-gateways-memory`.
 
-**Test.** `promise/many-snapshots-pass-the-gateways-memory`, which is expected to fail.
+**Cost.** Snapshots beyond that number wait, and get 429 after the timeout. Slow readers keep their turns.

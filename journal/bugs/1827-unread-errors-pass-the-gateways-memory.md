@@ -1,6 +1,6 @@
 # 1827. A gateway's errors repeat the request, and are not counted
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
 **Trigger.** A caller's mistake: `ops` is encoded twice, and so is a string of 6 MB. 40 callers send that, and read only the status.
@@ -9,8 +9,8 @@ Found by: the tester of the clients
 
 **Cause.** `explain` in `crates/cli/src/json/request.rs` passes on the parser's message, which quotes the whole string. `Gateway::apply` then drops the request's room, and `Trouble` becomes a reply that holds none.
 
-**Fix.** Not tried. Cut the message to a few hundred bytes.
+**Fix.** Every error of a request's parser keeps its first and last 200 bytes, in the gateway and in `apply`. The script's errors have 464 bytes, and its peak is 58 MiB.
 
-**Elsewhere.** An unknown field's name, and a bad duration. `apply` prints the same message, so a log can get whole messages of users.
+**Test.** `request::an_error_quotes_little_of_a_long_request_and_still_says_what_was_expected`. Its script holds, with its control.
 
-**Test.** `promise/unread-errors-pass-the-gateways-memory`, which is expected to fail.
+**Cost.** None.

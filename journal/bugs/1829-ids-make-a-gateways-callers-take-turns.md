@@ -1,6 +1,6 @@
 # 1829. Commits with an `id` make all of a gateway's callers take turns
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
 **Trigger.** Plain use. 48 callers each send an `append` and an `add` under an `id` of their own, to different groups. Syncs take 20 ms. One more caller uses a key.
@@ -9,8 +9,8 @@ Found by: the tester of the clients
 
 **Cause.** `traceless` in `Commits::may_send` (`crates/client/src/commits/mod.rs`) holds the partition's whole stream until another name's `add` is answered. That keeps one caller's order. The gateway's callers have none among them.
 
-**Fix.** Not tried. Send the gateway's commits as independent ones, with a `Caller`, as the Python client does.
+**Fix.** A gateway sends commits with an `id` as independent ones. The script saves 6,275 commits, against 6,098 in its control. `apply` still keeps its lines' order across names, which is its promise.
 
-**Elsewhere.** `apply` with lines of several names. See also `stuck/one-callers-id-stops-a-gateways-healthy-partition`.
+**Test.** `order::strangers_commits_under_names_of_their_own_do_not_wait_for_each_others_answers`. Its script holds, with its control.
 
-**Test.** `promise/ids-make-a-gateways-callers-take-turns`, which is expected to fail.
+**Cost.** A lock for each such commit.

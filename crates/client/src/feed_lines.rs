@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use shardroot_wire::{Counted, Line, STREAM_WINDOW};
+use tokio::sync::Semaphore;
 
 use crate::fleet::Fleet;
 use crate::{Error, Result};
@@ -19,11 +20,22 @@ pub(crate) struct FeedLines {
     /// By address. Each feed holds its line once, and a line closes with its last feed.
     lines: Mutex<HashMap<String, Vec<Weak<Line>>>>,
     pub counter: OnceLock<Counter>,
+    /// The turns of all feeds' snapshots, if they are limited.
+    pub snapshots: OnceLock<Arc<Semaphore>>,
 }
 
 impl FeedLines {
     pub fn count(&self, bytes: usize) -> Result<Option<Counted>> {
         self.counter.get().map_or(Ok(None), |count| count(bytes))
+    }
+
+    /// How large a batch may grow by joining others. A counted feed's small batches are not counted.
+    pub fn joined_bytes(&self) -> usize {
+        self.window() as usize / 8
+    }
+
+    fn window(&self) -> u32 {
+        self.counter.get().map_or(STREAM_WINDOW, |_| COUNTED_WINDOW)
     }
 }
 
@@ -38,7 +50,7 @@ impl Fleet {
             return Ok(line);
         }
         let _runtime = self.runtime.enter();
-        let window = self.feed_lines.counter.get().map_or(STREAM_WINDOW, |_| COUNTED_WINDOW);
+        let window = self.feed_lines.window();
         let line = Line::dial_for_feeds(addr, self.config.tls.as_ref(), &self.names, window);
         let line = Arc::new(line.map_err(|error| Error::Invalid(error.to_string()))?);
         lines.push(Arc::downgrade(&line));

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use shardroot_wire::{ChangeStream, Line, Malformed, parse_all, parse_cursor, pb};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -57,6 +59,12 @@ impl Client {
         count: impl Fn(usize) -> Result<Option<Box<dyn Send>>> + Send + Sync + 'static,
     ) {
         self.route().fleet.feed_lines.counter.get_or_init(|| Box::new(count));
+    }
+
+    /// Lets all later feeds together, also its siblings', read only `count` snapshots at once. The others
+    /// wait for their turn. Only the first call has an effect.
+    pub fn limit_snapshots(&self, count: usize) {
+        self.route().fleet.feed_lines.snapshots.get_or_init(|| Semaphore::new(count).into());
     }
 
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
@@ -142,7 +150,29 @@ impl Watch {
             _ = rival => Ok(None),
         };
         self.open.take_if(|_| !matches!(batch, Ok(Some(_))));
-        batch
+        batch?.map(|first| self.join_arrived(first)).transpose()
+    }
+
+    /// Adds the batches that have come behind `joined`, so that a consumer with a cost for each batch
+    /// gets larger ones as it falls behind.
+    fn join_arrived(&mut self, mut joined: pb::ChangeBatch) -> Result<pb::ChangeBatch> {
+        let (most, mut bytes) = (self.route.fleet.feed_lines.joined_bytes(), joined.bytes());
+        while bytes < most
+            && let Some((_, batches, _)) = &mut self.open
+            && let Some(next) = next_of(batches, &self.route).now_or_never()
+        {
+            match next {
+                Ok(Some(next)) if next.after_seq == Some(parse_cursor(&joined.cursor)?.seq) => {
+                    bytes += next.bytes();
+                    let pb::ChangeBatch { changes, notes, cursor, line, after_seq: _ } = next;
+                    joined.changes.extend(changes);
+                    joined.notes.extend(notes);
+                    (joined.cursor, joined.line) = (cursor, line);
+                }
+                _ => self.open = None,
+            }
+        }
+        Ok(joined)
     }
 
     async fn reopen(&mut self) -> Result<pb::ChangeBatch> {
@@ -194,7 +224,7 @@ async fn open(
         cursor.in_partition(partition_of(route)).map_err(Error::from)?;
         let cursor = Cursor { line: 0, partition: None, ..cursor }.to_string();
         let request = pb::WatchRequest { header, cursor, line, ..request.clone() };
-        let mut batches = ChangeStream::open(node.line.channel.clone(), &request).await?;
+        let mut batches = ChangeStream::watch(node.line.channel.clone(), &request).await?;
         let first = next_of(&mut batches, route)
             .await?
             .ok_or(Error::Unavailable("the feed ended".into()))?;

@@ -78,7 +78,7 @@ pub use client::Client;
 pub use erase::{Erasure, Tour};
 pub use error::{Error, Result};
 pub use groups::{
-    GroupDump, GroupReader, GroupWatch, LaneEntries, Location, Mirror, Update, Updates,
+    GroupDump, GroupReader, GroupWatch, LaneEntries, Location, Mirror, Queue, Update, Updates,
 };
 pub use history::Watch;
 pub use inspect::{Dump, Leader, NodeStatus, PartitionStatus};

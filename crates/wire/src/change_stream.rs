@@ -1,9 +1,10 @@
-//! `Store.Watch`, for a caller that counts its memory.
+//! `Store.Watch` and `Feeds.Snapshot`, for a caller that counts its memory.
 //!
 //! tonic gathers a whole message before its caller sees the length, and keeps the buffer of the largest.
 //! Here each message has a buffer of its own, which ends with the last value that was decoded from it.
 
 use std::future::poll_fn;
+use std::marker::PhantomData;
 use std::pin::Pin;
 
 use hyper::body::Body as _;
@@ -26,12 +27,13 @@ const PREFIX: usize = 5;
 pub type Counted = Box<dyn Send>;
 
 /// The answers of one call.
-pub struct ChangeStream {
+pub struct ChangeStream<M = pb::ChangeBatch> {
     body: Body,
     unread: Bytes,
     prefix: Vec<u8>,
     /// The message that is arriving, and its length.
     coming: Option<(Buffer, usize)>,
+    kind: PhantomData<fn() -> M>,
 }
 
 struct Buffer {
@@ -41,10 +43,23 @@ struct Buffer {
 
 impl ChangeStream {
     /// Makes the call.
-    pub async fn open(channel: Channel, request: &pb::WatchRequest) -> Result<Self, Status> {
+    pub async fn watch(channel: Channel, request: &pb::WatchRequest) -> Result<Self, Status> {
+        Self::open(channel, "/shardroot.v1.Store/Watch", request).await
+    }
+}
+
+impl ChangeStream<pb::SnapshotChunk> {
+    /// Makes the call.
+    pub async fn snapshot(channel: Channel, request: &pb::LookRequest) -> Result<Self, Status> {
+        Self::open(channel, "/shardroot.v1.Feeds/Snapshot", request).await
+    }
+}
+
+impl<M: Message + Default + 'static> ChangeStream<M> {
+    async fn open(channel: Channel, path: &str, request: &impl Message) -> Result<Self, Status> {
         let length = (request.encoded_len() as u32).to_be_bytes();
         let message = [&[0], &length[..], &request.encode_to_vec()].concat();
-        let request = Request::post("/shardroot.v1.Store/Watch")
+        let request = Request::post(path)
             .header(CONTENT_TYPE, "application/grpc")
             .header(TE, "trailers")
             .body(Body::new(http_body_util::Full::new(Bytes::from(message))))
@@ -55,8 +70,8 @@ impl ChangeStream {
         if response.status() != StatusCode::OK {
             return Err(Status::unknown(format!("it is no node: {}", response.status())));
         }
-        let (unread, prefix, coming) = Default::default();
-        Ok(Self { body: response.into_body(), unread, prefix, coming })
+        let (unread, prefix, coming, kind) = Default::default();
+        Ok(Self { body: response.into_body(), unread, prefix, coming, kind })
     }
 
     /// The next batch, or `None` at the end. `count` gets its length before any more of it is read.
@@ -64,7 +79,7 @@ impl ChangeStream {
     pub async fn next<E: From<Status>>(
         &mut self,
         count: impl Fn(usize) -> Result<Option<Counted>, E>,
-    ) -> Result<Option<pb::ChangeBatch>, E> {
+    ) -> Result<Option<M>, E> {
         loop {
             let (into, length) = match &mut self.coming {
                 Some((buffer, length)) => (&mut buffer.bytes, *length),
@@ -92,6 +107,13 @@ impl ChangeStream {
                 self.prefix.clear();
             }
         }
+    }
+}
+
+impl pb::ChangeBatch {
+    /// Its length in a stream.
+    pub fn bytes(&self) -> usize {
+        self.encoded_len()
     }
 }
 
@@ -131,9 +153,14 @@ mod tests {
         for size in 1..=bytes.len() {
             let piece = |it| Ok::<_, Status>(Frame::data(Bytes::copy_from_slice(it)));
             let pieces = stream::iter(Vec::from_iter(bytes.chunks(size).map(piece)));
-            let (unread, prefix, coming) = Default::default();
-            let mut stream =
-                ChangeStream { body: Body::new(StreamBody::new(pieces)), unread, prefix, coming };
+            let (unread, prefix, coming, kind) = Default::default();
+            let mut stream: ChangeStream = ChangeStream {
+                body: Body::new(StreamBody::new(pieces)),
+                unread,
+                prefix,
+                coming,
+                kind,
+            };
             let room = Arc::new(());
             let count = |_| Ok::<_, Status>(Some(Box::new(room.clone()) as Counted));
             let mut next = || stream.next(count).now_or_never().unwrap().unwrap();

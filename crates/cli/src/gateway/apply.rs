@@ -3,7 +3,7 @@
 use hyper::body::Incoming;
 use hyper::header::HeaderValue;
 use hyper::{HeaderMap, Request, StatusCode};
-use shardroot_client::Client;
+use shardroot_client::{Client, Queue};
 use shardroot_server::Permit;
 use shardroot_store::{Bytes, Commit, CommitError, Group, Read};
 use shardroot_wire::Right;
@@ -14,6 +14,7 @@ use super::connection::Entrance;
 use super::query::Query;
 use super::reply::{self, JSON, Reply, Trouble};
 use super::room::Held;
+use super::shares::Share;
 use super::{Gateway, browsers, level5, upload};
 use crate::json::{Asked, Failure, Line, ResultLine, size_of_reads, without_mark};
 use crate::output::InPartition;
@@ -54,6 +55,8 @@ impl Gateway {
                     .map_err(Trouble::from)
                     .map_err(weigh)?;
                 let client = self.client_of(partition).await.map_err(weigh)?;
+                let share = self.shares.join(client.queue_of(&commit), &held);
+                let held = (held, share.map_err(Trouble::from).map_err(weigh)?);
                 save(&client, (commit, key, former), held, || self.has_napped_on(entrance)).await
             }
             Asked::Read(read) => {
@@ -135,7 +138,7 @@ fn parse(text: &[u8], is_keyed: bool) -> Result<Parsed, String> {
 async fn save(
     client: &Client,
     (commit, key, former): (Commit, Option<Bytes>, Option<Box<Commit>>),
-    held: Held,
+    held: (Held, Share<Queue>),
     has_napped: impl FnOnce() -> bool,
 ) -> Result<Reply, Trouble> {
     let former = former.zip(key.clone());
@@ -152,7 +155,8 @@ async fn save(
     } else {
         client.submit_located(commit, done);
     }
-    let (mut outcome, mut partition, held) = ended.await.expect("a client answers every commit");
+    let (mut outcome, mut partition, (held, _)) =
+        ended.await.expect("a client answers every commit");
     if let (Err(CommitError::Invalid(_)), Some((former, key))) = (&outcome, former) {
         let its_appends = former.appends();
         if let Some(found) = level5::look_up(client, *former, key).await {

@@ -12,6 +12,7 @@ mod naps;
 mod query;
 mod reply;
 mod room;
+mod shares;
 mod upload;
 mod watch;
 
@@ -24,7 +25,7 @@ use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use parking_lot::Mutex;
-use shardroot_client::{Client, Tls};
+use shardroot_client::{Client, Queue, Tls};
 use shardroot_server::{Permit, Port};
 use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -36,6 +37,7 @@ use self::metrics::Metrics;
 use self::naps::{Count, Naps};
 use self::reply::{JSON, Reply, TEXT, Trouble};
 use self::room::Room;
+use self::shares::Shares;
 
 pub const LEAST_MEMORY: u64 = 16 << 20;
 /// Connections beyond the limit, each of which gets one answer that says so.
@@ -68,6 +70,8 @@ pub struct Gateway {
     seats: usize,
     /// For requests and answers.
     passing: Arc<Room>,
+    /// What the commits of each of its client's queues hold of that.
+    shares: Shares<Queue>,
     /// Those that a map has listed. The client keeps state for each one that it is asked about.
     partitions: Mutex<HashSet<u32>>,
     metrics: Metrics,
@@ -90,6 +94,7 @@ impl Gateway {
             lasting,
             seats,
             passing,
+            shares: Shares::new(),
             partitions,
             metrics,
             naps: Naps::new(),

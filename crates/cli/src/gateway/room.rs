@@ -43,13 +43,22 @@ impl Room {
         Arc::new(Self { size, used: AtomicUsize::new(0) })
     }
 
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)
     }
 
     /// Whether it has no more room for a large holder.
     pub fn is_crowded(&self) -> bool {
-        self.used() >= self.size / 4 * 3
+        self.used() >= self.limit_for(usize::MAX)
+    }
+
+    /// How much of it may be in use, for a holder of so many `bytes` to grow.
+    fn limit_for(&self, bytes: usize) -> usize {
+        if bytes <= SMALL_BYTES { self.size } else { self.size / 4 * 3 }
     }
 
     pub fn take(self: &Arc<Self>, bytes: usize) -> Result<Held, Full> {
@@ -64,8 +73,8 @@ impl Room {
 
 impl Held {
     pub fn grow(&mut self, more: usize) -> Result<(), Full> {
-        let (Room { size, used }, total) = (&*self.room, self.bytes + more);
-        let limit = if total <= SMALL_BYTES { *size } else { size / 4 * 3 };
+        let (used, total) = (&self.room.used, self.bytes + more);
+        let limit = self.room.limit_for(total);
         if total > limit {
             return Err(Full::ForGood);
         }
@@ -73,6 +82,15 @@ impl Held {
         used.fetch_update(Relaxed, Relaxed, fits).or(Err(Full::ForNow))?;
         self.bytes = total;
         Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What is left for other holders of its size.
+    pub fn left(&self) -> usize {
+        self.room.limit_for(self.bytes).saturating_sub(self.room.used())
     }
 
     /// Keeps it for as long as `bytes`, which it is taken to cover.

@@ -3,9 +3,7 @@
 //! The status waits for the feed's first lines, so a feed that cannot start has an error's. One that
 //! fails later ends with that error as its last line.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Either, StreamBody};
@@ -17,9 +15,8 @@ use shardroot_client::{Client, Error};
 use shardroot_server::Permit;
 use shardroot_store::observer::Selection;
 use shardroot_store::{Bytes, Group};
-use shardroot_wire::{Right, STREAM_WINDOW};
+use shardroot_wire::Right;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::query::Query;
@@ -36,8 +33,8 @@ const FEED_BYTES: usize = 32 << 10;
 const CURSOR_COPIES: usize = 4;
 /// A batch up to this size is part of that. So a full room ends no quiet feed.
 const SMALL_BATCH: usize = 8 << 10;
-/// A snapshot whose caller has taken nothing for this long also holds all that a node may send ahead.
-const BEHIND: Duration = Duration::from_millis(50);
+/// The room for each snapshot that may be read at once. Its chunks and lines take about half of it.
+const ROOM_FOR_A_SNAPSHOT: usize = 12 << 20;
 const HEADERS: [(&str, &str); 4] = [
     ("cache-control", "no-store"),
     // A page may not load it as a script or an image either.
@@ -52,7 +49,6 @@ struct Chunks {
     room: Arc<Room>,
     /// Whose they are, and of which group.
     asked: (Permit, Option<Group>),
-    has_snapshots: bool,
     lines: Buffer,
     sender: mpsc::Sender<Result<Bytes, Trouble>>,
 }
@@ -79,7 +75,7 @@ impl Gateway {
         let ((sender, mut receiver), this) = (mpsc::channel(1), self.clone());
         let (room, lines) = (this.passing.clone(), this.passing.buffer());
         let asked = (permit.clone(), wanted.group.clone());
-        let mut chunks = Chunks { room, asked, has_snapshots: false, lines, sender };
+        let mut chunks = Chunks { room, asked, lines, sender };
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let _open = (held, super::metrics::Counted::among(&this.metrics.feeds));
             let ended = this.stopping.run_until_cancelled(follow(&wanted, &client, &mut chunks));
@@ -104,8 +100,9 @@ impl Gateway {
     }
 }
 
-/// Has each batch of commits take its room before it comes, since all feeds may be sent one at once.
+/// Has each batch of commits or of keys take its room before it comes, since all feeds may be sent one at once.
 pub fn count_batches(client: &Client, room: Arc<Room>) {
+    client.limit_snapshots(room.size().div_ceil(ROOM_FOR_A_SNAPSHOT));
     client.count_feeds(move |bytes| match bytes {
         ..=SMALL_BATCH => Ok(None),
         _ => match room.take(bytes).map_err(Trouble::from) {
@@ -125,21 +122,12 @@ impl Sink for Chunks {
 
     fn begin_snapshot(&mut self) {
         self.asked.0.note_snapshot(self.asked.1.as_ref());
-        self.has_snapshots = true;
     }
 
     async fn flush(&mut self) -> anyhow::Result<()> {
         let lines = std::mem::replace(&mut self.lines, self.room.buffer());
-        // The entries that they were made from are still held, and so are the next.
-        let behind = STREAM_WINDOW as usize + 2 * lines.as_ref().len();
         // The caller has gone if this fails, and the task is about to be aborted.
-        let mut sent = pin!(self.sender.send(Ok(Bytes::from_owner(lines))));
-        if !self.has_snapshots {
-            sent.await.ok();
-        } else if timeout(BEHIND, &mut sent).await.is_err() {
-            let _held = self.room.take(behind)?;
-            sent.await.ok();
-        }
+        self.sender.send(Ok(Bytes::from_owner(lines))).await.ok();
         Ok(())
     }
 }

@@ -227,6 +227,15 @@ impl Line {
     /// The same, where `attach` gives timers their places.
     pub(crate) fn parse_with(
         text: &[u8],
+        places: (Option<Group>, Option<Bytes>),
+        attach: Attach,
+    ) -> Result<(Self, Option<Group>)> {
+        Self::parse_quoting(text, places, attach).map_err(abridged)
+    }
+
+    /// Its error may quote any part of `text` whole.
+    fn parse_quoting(
+        text: &[u8],
         (group, lane): (Option<Group>, Option<Bytes>),
         attach: Attach,
     ) -> Result<(Self, Option<Group>)> {
@@ -346,7 +355,17 @@ pub(crate) fn in_plain_words(error: &serde_json::Error) -> String {
         ("expected f64", "expected a number"),
     ]
     .iter()
-    .fold(error.to_string(), |message, (jargon, words)| message.replace(jargon, words))
+    .fold(abridged(error.to_string()), |message, (jargon, words)| message.replace(jargon, words))
+}
+
+/// Leaves out the middle of a long `message`, which is a user's text. Errors are logged, and take no room.
+fn abridged(message: String) -> String {
+    const EACH_END: usize = 200;
+    if message.len() <= 3 * EACH_END {
+        return message;
+    }
+    let (start, end) = (message.floor_char_boundary(EACH_END), message.len() - EACH_END);
+    format!("{}...{}", &message[..start], &message[message.ceil_char_boundary(end)..])
 }
 
 /// Tells a field that is `null` from one that is missing.
@@ -582,4 +601,16 @@ impl Spelled {
     pub fn take(&mut self) -> Result<Bytes> {
         self.1.take().ok_or_else(|| format!("missing field `{}`", self.0))
     }
+}
+
+#[test]
+fn an_error_quotes_little_of_a_long_request_and_still_says_what_was_expected() {
+    let long = "é".repeat(100_000);
+    let error = |text: String| Line::parse_in(text.as_bytes(), None, None).err().unwrap();
+    let twice = error(format!(r#"{{"ops":"{long}"}}"#));
+    assert!(twice.starts_with("ops: ") && twice.contains("expected"), "{twice}");
+    let timed = r#"{"op":"put","key":"k","value":"v","expire_after":"#;
+    let others =
+        [format!(r#"{{"{long}":1}}"#), format!(r#"{{"group":"g","ops":[{timed}"{long}"}}]}}"#)];
+    assert!(others.map(error).iter().chain([&twice]).all(|it| it.len() <= 600));
 }

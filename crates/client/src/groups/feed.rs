@@ -16,14 +16,14 @@ use shardroot_groups::feed::{
 use shardroot_groups::records::Site;
 use shardroot_wire::pb::feeds_client::FeedsClient;
 use shardroot_wire::pb::sight::Outcome;
-use shardroot_wire::{parse_all, parse_site, pb, repeated};
+use shardroot_wire::{ChangeStream, STREAM_WINDOW, parse_all, parse_site, pb, repeated};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
 
 use crate::fleet::ASK_TIMEOUT;
-use crate::route::{Backoff, Node, Route};
+use crate::route::{Backoff, Failure, Node, Route};
 use crate::{Client, Cursor, Error, Group, Result, Seq, Watch};
 
 /// How long a feed with no events takes to say so.
@@ -32,6 +32,8 @@ const HEARTBEAT: Duration = Duration::from_millis(250);
 const SEARCH_PAUSE: Duration = Duration::from_millis(250);
 /// The most dumps at once. Each pins files until the consumer has read it.
 const DUMPS: usize = 4;
+/// What a dump holds besides its chunks' bytes: all that a node may send ahead, and the parsed entries.
+const SNAPSHOT_BYTES: usize = STREAM_WINDOW as usize + (512 << 10);
 /// The most intervals of positions in a request. Each takes 26 bytes, and a node takes 256 KiB.
 const INTERVALS: usize = 4096;
 /// How long a move's target may keep a feed waiting, before the source is asked too.
@@ -109,6 +111,12 @@ impl GroupWatch {
             }
             let timeout = self.nodes.client.route().fleet.config.timeout;
             if called.elapsed() >= timeout {
+                let is_crowded =
+                    self.nodes.shared_turns().is_some_and(|it| it.available_permits() == 0);
+                if is_crowded && self.cursor().awaits_snapshot() {
+                    let why = format!("overloaded: its snapshot had no turn in {timeout:?}");
+                    return Err(Error::Overloaded(why));
+                }
                 let positions = self.cursor().unplaced();
                 return Err(Error::Unavailable(format!(
                     "no partition served {positions} in {timeout:?}: see `shardroot ranges`"
@@ -184,7 +192,7 @@ impl Nodes {
         if again {
             sleep(SEARCH_PAUSE).await;
             // The positions may only be waiting for their turn.
-            drop(self.turn().await);
+            drop(self.dumps.acquire().await);
         } else if let Some(group) = &self.group {
             match self.client.group(group.clone()).locate().await {
                 // A feed outlives a recovery, as the rest of a client does not.
@@ -199,8 +207,17 @@ impl Nodes {
         Ok(self.client.map().await?.partitions.iter().map(|it| it.id).collect())
     }
 
-    async fn turn(&self) -> OwnedSemaphorePermit {
-        self.dumps.clone().acquire_owned().await.expect("it is never closed")
+    /// One among this feed's dumps, and then among those of all feeds.
+    async fn turn(&self) -> Vec<OwnedSemaphorePermit> {
+        let mut turns = Vec::new();
+        for among in [Some(&self.dumps), self.shared_turns()].into_iter().flatten() {
+            turns.push(among.clone().acquire_owned().await.expect("it is never closed"));
+        }
+        turns
+    }
+
+    fn shared_turns(&self) -> Option<&Arc<Semaphore>> {
+        self.client.route().fleet.feed_lines.snapshots.get()
     }
 
     /// A partition that has fallen silent while it waited gives its turn to the next.
@@ -221,12 +238,14 @@ impl Nodes {
     }
 
     async fn dump(&self, route: &Arc<Route>, positions: &Positions) -> Result<Answers> {
-        let open = |node| async move {
+        let open = |node: Node| async move {
             let request = pb::LookRequest { header: route.header(), ..self.request(positions) };
-            let mut chunks = rpc(&node).snapshot(request).await?.into_inner();
-            let first = chunks.message().await?.and_then(|first| first.sight);
+            let mut chunks = ChangeStream::snapshot(node.line.channel.clone(), &request).await?;
+            let count = |bytes| route.fleet.feed_lines.count(bytes).map_err(Failure::from);
+            let first = chunks.next(count).await?.and_then(|first| first.sight);
             Ok((first.ok_or(Error::Unavailable("the snapshot ended".into()))?, chunks))
         };
+        let room = route.fleet.feed_lines.count(SNAPSHOT_BYTES)?;
         // It is large, and an unoptimized build copies it onto the stack at each level.
         let opening = Box::pin(route.stream(true, open));
         let (opened, turn) = route.fleet.snapshots.open(route.partition, opening).await;
@@ -237,13 +256,17 @@ impl Nodes {
             let positions = deeds.iter().map(|it| it.positions.clone());
             self.client.router().note_fed(route.partition, positions);
         }
-        let rest = chunks.map(move |chunk| {
-            let _held = &turn;
-            match chunk? {
-                pb::SnapshotChunk { last: true, .. } => Ok(Answer::Dumped),
-                chunk => Ok(Answer::Entries(repeated(chunk.lanes))),
-            }
-        });
+        let rest = stream::try_unfold(
+            (chunks, route.clone(), (turn, room)),
+            async |(mut chunks, route, held)| {
+                let answer = match chunks.next(|bytes| route.fleet.feed_lines.count(bytes)).await? {
+                    None => return Ok(None),
+                    Some(pb::SnapshotChunk { last: true, .. }) => Answer::Dumped,
+                    Some(chunk) => Answer::Entries(repeated(chunk.lanes)),
+                };
+                Ok(Some((answer, (chunks, route, held))))
+            },
+        );
         // The feed starts a dump again if that ends early.
         let rest =
             rest.take_while(|it| std::future::ready(!matches!(it, Err(Error::Unavailable(_)))));

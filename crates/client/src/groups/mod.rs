@@ -71,6 +71,16 @@ pub struct Location {
     pub tenure: Seq,
 }
 
+/// Commits that one fault can hold up together, and with them no other. See [`Client::queue_of`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Queue {
+    /// A range's number in the router, or a plain partition's.
+    place: u64,
+    is_of_groups: bool,
+    /// They wait for earlier commits under their names, which may be in any range.
+    follows: bool,
+}
+
 impl Routing {
     pub fn note_loader(&self) {
         self.is_loader.store(true, Relaxed);
@@ -90,7 +100,11 @@ impl Client {
         done: impl FnOnce(Outcome, Option<u32>) + Send + 'static,
     ) {
         let done = contained(|(outcome, partition)| done(outcome, partition));
-        self.send(commit, None, |outcome, partition| {
+        // Those of different names then need not wait for each other's answers.
+        let is_independent =
+            commit.id.is_some() && self.router().state.lock().routes.serves_strangers;
+        let caller = is_independent.then(|| Caller::new(&<_>::default()));
+        self.send(commit, caller, |outcome, partition| {
             done((outcome.map_err(|it| it.error), partition))
         });
     }
@@ -99,6 +113,21 @@ impl Client {
     /// an earlier one under its name then holds up no other of its group.
     pub fn serve_strangers(&self) {
         self.router().state.lock().routes.serves_strangers = true;
+    }
+
+    /// Where `commit` would wait now, for a caller that shares its memory among such places.
+    pub fn queue_of(&self, commit: &Commit) -> Queue {
+        let Some(position) = commit.group.as_ref().map(|it| Position::of(&it.name)) else {
+            return Queue {
+                place: self.route().partition.into(),
+                is_of_groups: false,
+                follows: false,
+            };
+        };
+        let (routes, name) =
+            (&self.router().state.lock().routes, commit.id.as_ref().map(|it| &it.client));
+        let follows = routes.would_follow(position, name);
+        Queue { place: routes.range_of(position), is_of_groups: true, follows }
     }
 
     /// What this client's partition holds of the pool, with sizes if asked.

@@ -133,6 +133,28 @@ async fn a_batch_that_cannot_be_parsed_is_not_skipped() {
 }
 
 #[tokio::test]
+async fn batches_that_have_waited_for_their_consumer_come_as_one() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let [mut slow, mut prompt] = [(); 2].map(|()| client.watch(Cursor::after(0), Vec::new()));
+    slow.next().await.unwrap();
+    // The two share a connection. Each commit has a batch of its own, since the last has been read.
+    for seq in 1..=40 {
+        rig.store.commit(numbered(seq)).unwrap();
+        while prompt.next().await.unwrap().1.seq < seq {}
+    }
+    let (mut seqs, mut batches) = (Vec::new(), 0);
+    while seqs.last() != Some(&40) {
+        let (changes, cursor) = slow.next().await.unwrap();
+        seqs.extend(changes.iter().map(|change| change.seq));
+        assert_eq!(cursor.seq, seqs.last().copied().unwrap_or(0));
+        batches += usize::from(!changes.is_empty());
+    }
+    assert_eq!(seqs, Vec::from_iter(1..=40));
+    assert!(batches <= 4, "{batches}");
+}
+
+#[tokio::test]
 async fn a_feed_opens_for_a_caller_that_keeps_cancelling_its_wait() {
     let rig = Rig::start().await;
     rig.store.commit(numbered(0)).unwrap();

@@ -207,3 +207,17 @@ async fn each_task_that_has_awaited_ready_may_commit() {
     try_join_all([first, second]).await.unwrap();
     assert_eq!(third.await.unwrap_err().kind(), "refused");
 }
+
+#[tokio::test]
+async fn strangers_commits_under_names_of_their_own_do_not_wait_for_each_others_answers() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    client.serve_strangers();
+    client.commit(Commit::new().put(1, "k", "v")).await.unwrap();
+    rig.proxy.set(Flow::Deaf);
+    for name in ["a", "b", "c"] {
+        let id = Some(Identity::new(name, 1));
+        client.submit_located(Commit { id, ..Commit::new().add(1, "n", 1) }, |_, _| ());
+    }
+    eventually("all are saved", async || rig.store.head().seq == 4).await;
+}
