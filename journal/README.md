@@ -109,6 +109,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [group-retention](groups/group-retention.md) | Retention, erasure and observers by group |
 | [timer-index](groups/timer-index.md) | Tying a timer to its key's life, and finding it by its deadline |
 | [first-load](groups/first-load.md) | What a loaded timer counts from, so that no rerun brings a key back |
+| [replays-after-loads](groups/replays-after-loads.md) | Whether a replayed letter applies, after any load of its receiver |
 | [timers](groups/timers.md) | Deletes that a commit schedules, the partition's clock, and ages in a group |
 | [legal-holds](groups/legal-holds.md) | Preserving what a held group deletes, and what an erasure can prove |
 | [holds-that-users-cannot-tell](groups/holds-that-users-cannot-tell.md) | Range deletes, counters, retries and rules under a hold |

@@ -338,3 +338,8 @@ The test of a client that knows of a recreation no longer sets its scene within 
 **Weaker:** the expected failure of 1906 may now pass in CI (fault 1969).
 
 The script of 1807 wipes the node that `grow` names, and grows again, as the manual now says. The scripts of 1808 and 1809 became steps of `testing/kubernetes`.
+For bugs 1956 and 1967, and not yet read by anyone else:
+
+- `an_overwritten_equal_value_gets_the_dumps_timer` now also gives its dump's timers the ids of another history. The assertion that it had lost is back, in `an_overwritten_key_keeps_the_very_timer_that_was_dumped_with_it`.
+- `each_of_several_restores_leaves_the_keys_that_its_moment_had` ends with six records of loads, where it had one note.
+- `a_late_replay_after_its_groups_restore_sends_no_letter_again` is stricter, with a second restore before the replay.

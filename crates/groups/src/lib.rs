@@ -67,7 +67,10 @@ pub use host::Host;
 pub use observed::{Calendar, Entry, Moment, Observed};
 pub use opening::Order;
 pub use positions::{Position, Positions};
-pub use post::{Author, Courier, Gone, Kept, Letters, Outbox, ROUND_BYTES, Round, letters_gone};
+pub use post::{
+    Author, Courier, Covers, Gone, Kept, Letters, Outbox, ROUND_BYTES, Reload, Reloaded, Round,
+    letters_gone,
+};
 pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};
 pub use spread::Spread;

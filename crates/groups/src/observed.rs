@@ -37,8 +37,9 @@ pub struct Entry {
     pub item: Item,
     /// That of its copy.
     pub tenure: Seq,
-    /// If it stands for a timer on that key, and so has no value: how long that had still to run.
-    pub timer: Option<Duration>,
+    /// If it stands for a timer on that key, and so has no value: how long that had still to run, and
+    /// its [id](Timer::id).
+    pub timer: Option<(Duration, Option<u64>)>,
     /// The key's least age, if that was asked for.
     pub age: Option<Duration>,
 }
@@ -376,14 +377,14 @@ fn entries(
     };
     let timer = move |stored: Item| {
         let is_wanted = |it: &Timer| group.as_ref().is_none_or(|group| it.is_in(group));
-        let Timer { lane, key, left } = Timer::of(&stored, now?).filter(is_wanted)?;
+        let Timer { lane, key, left, id } = Timer::of(&stored, now?).filter(is_wanted)?;
         let item = Item { key, value: Bytes::new(), version: stored.version };
         Some(Entry {
             group: name(&stored.key)?,
             lane,
             item,
             tenure: part.tenure()?,
-            timer: Some(left),
+            timer: Some((left, id)),
             age: None,
         })
     };

@@ -24,7 +24,7 @@ use shardroot_types::{
     Outcome, Place, Receipt, Seq,
 };
 
-pub use self::take_back::{Later, TakeBack};
+pub use self::take_back::TakeBack;
 use crate::keys::{self, Copy};
 use crate::{Position, timers};
 

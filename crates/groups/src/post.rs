@@ -15,8 +15,8 @@
 //!
 //! An idempotency key may be used again once its record has gone. So such a letter has its commit's time, on
 //! the clock of that record's timer. One history cannot save it twice within a record's life, so a letter
-//! that comes so soon after its stub's, or before it, is a double. So is a later one, if the last restore of
-//! its group alone has taken the first one's commit back.
+//! that comes so soon after its stub's, or before it, is a double. So is a later one, if a restore of its
+//! group alone has taken the first one's commit back. A double applies only if its receiver has lost the first.
 //!
 //! | Own key | Of | Value |
 //! |---|---|---|
@@ -25,7 +25,8 @@
 //! | `oPAIRRECEIVER-ID`, `pPAIRRECEIVER-` | Nobody | The same for a sender that was [erased](Letters::disown), at its position |
 //! | `hPOSITION-PAIR-COURSE` | Nobody | The last id of that course that came from the sender at that position |
 //! | `nPAIR-STAMP` | Nobody | A stub: the letter's course, or a keyed one's time. The complement of that one's stamp has its id |
-//! | `k` | Nobody | The `seq` that the group at this position last went back to, at that key's version |
+//! | `nPAIR-STAMP-` | Nobody | When that letter has applied, once a second has come |
+//! | `nlGROUP-BEGAN-` | Nobody | A [`Reload`] of the group whose name has that hash, and what it has [`Reloaded`] |
 //! | `mSENDER-REVIVED` | The receiver | A *named* mark, for the letters that release 0.4.0 posted and may deliver |
 //!
 //! Marks and stubs outlast an erasure, so they have only a hash of the two names, `PAIR`. They lie at the
@@ -36,6 +37,8 @@ mod book;
 mod courier;
 mod disown;
 mod gone;
+mod reloads;
+mod replay;
 mod search;
 
 use std::fmt;
@@ -51,6 +54,7 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 pub use self::courier::{Courier, ROUND_BYTES, Round};
 pub use self::gone::{Gone, letters_gone};
+pub use self::reloads::{Covers, Reload, Reloaded};
 pub use self::search::{Kept, Letters};
 use crate::catalogue::REVIVED;
 use crate::keys::{self, Copy};
@@ -59,9 +63,8 @@ use crate::{Position, Result, Seat, Translator};
 
 /// What the rest of each kind of key begins with. A search needs the last two to be neighbours.
 const MARK: u8 = b'h';
-pub(crate) const RESTORED: u8 = b'k';
 const NAMED_MARK: u8 = b'm';
-pub(crate) const STUB: u8 = b'n';
+const STUB: u8 = b'n';
 const OUTBOX: u8 = b'o';
 const DELIVERED: u8 = b'p';
 

@@ -25,6 +25,7 @@ use bytes::Bytes;
 use shardroot_types::timers::index::{self, Hint};
 use shardroot_types::timers::{self, PLACE_DIGITS, QUEUE, Skew};
 use shardroot_types::{Blank, DEEDS_SHARD, Fill, Group, Item, Op, Scan};
+use xxhash_rust::xxh3::xxh3_64;
 
 #[cfg(feature = "host")]
 pub use self::agenda::Agenda;
@@ -46,6 +47,9 @@ pub struct Timer {
     pub key: Bytes,
     /// How long it had still to run, at most.
     pub left: Duration,
+    /// A hash of its group, its deadline and the commit that set it, so no other history has it for another
+    /// timer. A node of release 0.6.0 gives none.
+    pub id: Option<u64>,
 }
 
 impl Timer {
@@ -59,7 +63,8 @@ impl Timer {
         let ((_, deadline), key) = (timers::split(&item.key)?, target(item));
         let (lane, left) = (keys::lane_of(&key)?.into(), deadline.saturating_sub(now));
         let key = key.slice(keys::prefix_len(&key)..);
-        Some(Self { lane, key, left: Duration::from_micros(left) })
+        let id = Some(xxh3_64(keys::split(&item.key)?.1.portable));
+        Some(Self { lane, key, left: Duration::from_micros(left), id })
     }
 }
 

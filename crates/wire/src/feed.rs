@@ -107,13 +107,13 @@ impl TryFrom<pb::PoolNote> for Note {
 }
 
 impl From<Timer> for pb::Timer {
-    fn from(Timer { lane, key, left }: Timer) -> Self {
-        Self { lane, key, left_micros: left.as_micros() as u64 }
+    fn from(Timer { lane, key, left, id }: Timer) -> Self {
+        Self { lane, key, left_micros: left.as_micros() as u64, id }
     }
 }
 
 impl From<pb::Timer> for Timer {
-    fn from(pb::Timer { lane, key, left_micros }: pb::Timer) -> Self {
-        Self { lane, key, left: Duration::from_micros(left_micros) }
+    fn from(pb::Timer { lane, key, left_micros, id }: pb::Timer) -> Self {
+        Self { lane, key, left: Duration::from_micros(left_micros), id }
     }
 }

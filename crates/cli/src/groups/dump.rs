@@ -7,7 +7,7 @@ use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::{Config, LaneEntries};
 use shardroot_groups::timers::Timer;
-use shardroot_groups::{Entry, Host, Letters, Observed, Position};
+use shardroot_groups::{Covers, Entry, Host, Letters, Observed, Position};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Retention, Seq};
 
@@ -46,9 +46,9 @@ struct FirstLine<'a> {
     partition: Option<u32>,
     #[serde(flatten)]
     cover: &'a Cover,
-    /// It has only some lanes or prefixes of one group.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    partial: bool,
+    /// How much it has of its one group.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    covers: Option<Covers>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     last: bool,
 }
@@ -96,6 +96,9 @@ struct Line<'a> {
     /// A timer's line has this in its place.
     #[serde(skip_serializing_if = "Option::is_none")]
     expire_after: Option<String>,
+    /// That timer's id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timer: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     age_s: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -134,8 +137,8 @@ impl Dump {
         };
         let entry =
             |lane: &Bytes, (item, age)| line(lane.clone(), item, None, has_ages.then_some(age));
-        let timer = |Timer { lane, key, left }| {
-            line(lane, Item { key, value: Bytes::new(), version: 0 }, Some(left), None)
+        let timer = |Timer { lane, key, left, id }| {
+            line(lane, Item { key, value: Bytes::new(), version: 0 }, Some((left, id)), None)
         };
         let chunks = std::iter::from_fn(|| runtime::block_on(dump.next()).transpose());
         let entries = chunks.flat_map(|chunk| match chunk {
@@ -323,18 +326,32 @@ impl Dump {
         let mut print = |entry: Option<Entry>, last| match entry {
             None => {
                 let group = self.group.as_ref().map(|group| Field::Group(&group.name));
-                let selects = |it: &Group| !(it.lanes.is_empty() && self.prefixes.is_empty());
-                let partial = self.group.as_ref().is_some_and(selects);
-                lines.push(&FirstLine { head, group, partition, cover, partial, last })
+                let covers = self.group.as_ref().map(|it| match it.lanes.is_empty() {
+                    _ if !self.prefixes.is_empty() => Covers::Keys,
+                    false => Covers::Lanes,
+                    true => Covers::Group,
+                });
+                lines.push(&FirstLine { head, group, partition, cover, covers, last })
             }
             Some(Entry { group, lane, item, tenure, timer, age }) => {
                 let group = self.group.is_none().then_some(Field::Group(&group));
                 let (lane, key) = (Field::Lane(&lane), Field::Key(&item.key));
                 let value = timer.is_none().then_some(Field::Value(&item.value));
-                let expire_after = timer.map(|it| format!("{}ms", it.as_micros().div_ceil(1000)));
+                let expire_after = timer.map(|it| format!("{}ms", it.0.as_micros().div_ceil(1000)));
+                let timer = timer.and_then(|it| it.1).map(|id| format!("{id:016x}"));
                 let (age_s, tenure) =
                     (age.map(|it| it.as_secs()), cover.tenures.as_ref().and(Some(tenure)));
-                lines.push(&Line { group, lane, key, value, expire_after, age_s, tenure, last })
+                lines.push(&Line {
+                    group,
+                    lane,
+                    key,
+                    value,
+                    expire_after,
+                    timer,
+                    age_s,
+                    tenure,
+                    last,
+                })
             }
         };
         for entry in entries {

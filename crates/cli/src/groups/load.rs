@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
-use shardroot_client::{Client, CommitError, Error};
+use shardroot_client::{Client, CommitError, Error, GroupReader};
+use shardroot_groups::Covers;
 use shardroot_store::{
     Answer, Bytes, Commit, Expect, Group, Op, Read, Retention, Seq, ShardId, Versioned, limits,
     split_number, timers,
 };
 
+use super::load_keys::Recorded;
 use super::load_rules::Rules;
 use super::load_timers::{Name, Timers};
 use crate::args::{Remote, Span};
@@ -54,14 +56,14 @@ struct Signs {
 
 enum Line {
     /// With its `seq` and the rules that held then, if the dump is of the group that is loaded, and
-    /// what [`Timers::begin`] takes. Beside the `seq` is whether the dump has only part of the group.
-    First(Ending, Option<(Seq, bool)>, Option<Vec<Retention>>, Option<blake3::Hash>),
+    /// what [`Timers::begin`] takes. Beside the `seq` is how much of the group the dump has.
+    First(Ending, Option<(Seq, Covers)>, Option<Vec<Retention>>, Option<blake3::Hash>),
     /// It has a value with its age, a timer, or both.
     Entry {
         lane: Bytes,
         key: Bytes,
         value: Option<(Bytes, Duration)>,
-        timer: Option<Duration>,
+        timer: Option<(Duration, Option<u64>)>,
         signs: Signs,
     },
 }
@@ -145,6 +147,8 @@ struct Load {
     timers: Timers,
     /// By version, once they have been needed.
     ages: Option<HashMap<Seq, Duration>>,
+    /// While it is at a dump of this very group.
+    own: Option<Recorded>,
     summary: Summary,
 }
 
@@ -164,72 +168,18 @@ pub async fn run(
     let client = remote.connect().await?;
     Task::AllKeys(Some(&group)).begin(&client);
     client.group(group.clone()).locate().await?;
-    let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
+    let _spinner = progress::spinner("loading");
     let (reader, (timers, summary)) = (client.group(group.clone()), Default::default());
-    let mut load = Load { client, group: group.clone(), overwrites, timers, ages: None, summary };
-    let (mut entries, mut bytes, mut rules) = (Entries::new(), 0, Rules::default());
-    let (mut ending, mut may_end, mut is_empty, mut has_ages) =
-        (Ending::Anywhere, true, true, false);
-    let mut unfinished = Vec::new();
-    while let Some(line) =
-        input.read_with(|it| parse(it, &group, &lane)).context("cannot read standard input")?
-    {
-        is_empty = false;
-        match line? {
-            Line::First(next, own_seq, then, hash) => {
-                ensure!(may_end, input.mistake(CUT_SHORT));
-                load.timers.begin(hash);
-                if let Some(then) = then.filter(|_| !new_rules) {
-                    rules.begin(&reader, then).await?;
-                }
-                if let Some((seq, is_partial)) = own_seq
-                    && super::load_keys::take_back(&reader, seq, load.overwrites).await?
-                    && !is_partial
-                {
-                    unfinished.push(seq);
-                }
-                may_end = matches!(next, Ending::Anywhere);
-                ending = next;
-            }
-            Line::Entry { lane, key, value, timer, signs } => {
-                may_end = ending.take(&key, signs).map_err(|why| anyhow!(input.mistake(why)))?;
-                rules.note(&key);
-                bytes += value.as_ref().map_or(0, |it| key.len() + it.0.len());
-                has_ages |= value.as_ref().is_some_and(|it| !it.1.is_zero());
-                if let Some(left) = timer {
-                    load.timers.add(&reader, (lane.clone(), key.clone()), left).await?;
-                }
-                let value =
-                    value.filter(|_| !load.timers.end_if_run_out(&(lane.clone(), key.clone())));
-                ensure!(
-                    value.is_none_or(|value| entries.insert((lane, key), value).is_none()),
-                    input.mistake("this key was given before")
-                );
-            }
-        }
-        let commits = if has_ages { GATHERED } else { 1 };
-        if entries.len() >= commits * COMMIT_KEYS || bytes >= commits * COMMIT_BYTES {
-            for part in parts(std::mem::take(&mut entries)) {
-                load.save(part).await?;
-            }
-            (bytes, has_ages) = (0, false);
-        }
+    let mut load = Load { client, group, overwrites, timers, ages: None, own: None, summary };
+    let mut rules = Rules::default();
+    let saved = load.save_all((&reader, &lane), (!new_rules).then_some(&mut rules)).await;
+    // After a failure of the cluster, a commit may still come.
+    let is_over = |error: &anyhow::Error| !error.is::<Failure>() && !error.is::<Error>();
+    let mut ended = Ok(());
+    if let Some(own) = load.own.take().filter(|_| saved.as_ref().err().is_none_or(is_over)) {
+        ended = own.end(&reader, saved.is_ok()).await;
     }
-    ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
-    ensure!(may_end, CUT_SHORT);
-    for part in parts(entries) {
-        load.save(part).await?;
-    }
-    // The timers of deleted keys are left. With no key, an empty commit gives the root.
-    while let names = load.timers.waiting(COMMIT_KEYS)
-        && (!names.is_empty() || load.summary.root.is_empty())
-    {
-        let keys = names.into_iter().map(|name| (name, None)).collect();
-        load.save(Part { keys, age: Duration::ZERO }).await?;
-    }
-    for seq in unfinished {
-        super::load_keys::finish(&reader, seq).await?;
-    }
+    saved.and(ended)?;
     rules.check()?;
     out.in_partition(Some(reader.locate().await?.partition)).line(&load.summary)
 }
@@ -250,7 +200,7 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
             let rules = first.rules.map(|it| it.into_iter().map(|it| it.0).collect());
             let hash = |_| blake3::hash(&[text.trim_ascii(), &target.name].concat());
             let (own_seq, hash) =
-                (first.seq.filter(|_| is_own).zip(Some(first.partial)), first.seq.map(hash));
+                (first.seq.filter(|_| is_own).zip(Some(first.covers)), first.seq.map(hash));
             return Ok(Line::First(ending, own_seq, rules.filter(|_| is_own), hash));
         }
         RawLine::Key(raw) => raw,
@@ -271,13 +221,15 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
     // One that was nearly due runs for as little as a timer can.
     let timer = raw.expire_after.map(|it| it.parse::<Span>()).transpose()?.map(|Span(it)| it);
     timer.map_or(Ok(()), |it| timers::check(it.max(*limits::TIMER.start())))?;
+    let id = raw.timer.map(|it| u64::from_str_radix(&it, 16)).transpose();
+    let id = id.map_err(|_| "`timer` is not as `dump` prints it: leave it out")?;
     let value = Spelled::new("value", raw.value, raw.value_base64)?.take();
     let value = value.map(|it| (it, Duration::from_secs(raw.age_s.unwrap_or(0).min(OLDEST_S))));
     Ok(Line::Entry {
         lane: lane.unwrap_or_default(),
         key: Spelled::new("key", raw.key, raw.key_base64)?.take()?,
         value: if timer.is_some() { value.ok() } else { Some(value?) },
-        timer,
+        timer: timer.map(|left| (left, id)),
         signs,
     })
 }
@@ -293,8 +245,78 @@ impl Part {
 }
 
 impl Load {
-    async fn save(&mut self, part: Part) -> Result<()> {
-        let mut due = vec![part];
+    /// Saves standard input. Lines with no lane go to `lane`.
+    async fn save_all(
+        &mut self,
+        (reader, lane): (&GroupReader, &Option<Bytes>),
+        mut rules: Option<&mut Rules>,
+    ) -> Result<()> {
+        let (mut entries, mut bytes, mut input) = (Entries::new(), 0, Input::new(stdin()));
+        let (mut ending, mut may_end, mut is_empty, mut has_ages) =
+            (Ending::Anywhere, true, true, false);
+        while let Some(line) = input
+            .read_with(|it| parse(it, &self.group, lane))
+            .context("cannot read standard input")?
+        {
+            is_empty = false;
+            match line? {
+                Line::First(next, own, then, hash) => {
+                    ensure!(may_end, input.mistake(CUT_SHORT));
+                    // A record speaks only of its own dump's keys.
+                    if own.is_some() || self.own.is_some() {
+                        self.save(parts(std::mem::take(&mut entries))).await?;
+                    }
+                    if let Some(earlier) = self.own.take() {
+                        earlier.end(reader, true).await?;
+                    }
+                    self.timers.begin(hash);
+                    if let Some((rules, then)) = rules.as_mut().zip(then) {
+                        rules.begin(reader, then).await?;
+                    }
+                    if let Some(own) = own {
+                        self.own = Recorded::begin(reader, own, self.overwrites).await?;
+                    }
+                    may_end = matches!(next, Ending::Anywhere);
+                    ending = next;
+                }
+                Line::Entry { lane, key, value, timer, signs } => {
+                    may_end =
+                        ending.take(&key, signs).map_err(|why| anyhow!(input.mistake(why)))?;
+                    rules.iter_mut().for_each(|it| it.note(&key));
+                    bytes += value.as_ref().map_or(0, |it| key.len() + it.0.len());
+                    has_ages |= value.as_ref().is_some_and(|it| !it.1.is_zero());
+                    if let Some(timer) = timer {
+                        self.timers.add(reader, (lane.clone(), key.clone()), timer).await?;
+                    }
+                    let value =
+                        value.filter(|_| !self.timers.end_if_run_out(&(lane.clone(), key.clone())));
+                    ensure!(
+                        value.is_none_or(|value| entries.insert((lane, key), value).is_none()),
+                        input.mistake("this key was given before")
+                    );
+                }
+            }
+            let commits = if has_ages { GATHERED } else { 1 };
+            if entries.len() >= commits * COMMIT_KEYS || bytes >= commits * COMMIT_BYTES {
+                self.save(parts(std::mem::take(&mut entries))).await?;
+                (bytes, has_ages) = (0, false);
+            }
+        }
+        ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
+        ensure!(may_end, CUT_SHORT);
+        self.save(parts(entries)).await?;
+        // The timers of deleted keys are left. With no key, an empty commit gives the root.
+        while let names = self.timers.waiting(COMMIT_KEYS)
+            && (!names.is_empty() || self.summary.root.is_empty())
+        {
+            let keys = names.into_iter().map(|name| (name, None)).collect();
+            self.save(vec![Part { keys, age: Duration::ZERO }]).await?;
+        }
+        Ok(())
+    }
+
+    async fn save(&mut self, mut due: Vec<Part>) -> Result<()> {
+        due.reverse();
         while let Some(part) = due.pop() {
             self.save_most(part, &mut due).await?;
         }
@@ -340,7 +362,11 @@ impl Load {
         all.unchanged += counts.unchanged;
         all.timers += counts.timers;
         // A commit that puts nothing has the `seq` of an earlier one.
-        all.written.extend((counts.loaded + counts.unchanged > 0).then_some(receipt.seq));
+        let seq = (counts.loaded + counts.unchanged > 0).then_some(receipt.seq);
+        all.written.extend(seq);
+        if let Some(own) = &mut self.own {
+            own.done.note(seq, part.keys.keys().map(|name| &name.0));
+        }
         (all.seq, all.root) = (receipt.root_seq, receipt.root.to_string());
         Ok(())
     }
@@ -427,8 +453,10 @@ impl Load {
             found.as_ref().is_some_and(|it| self.summary.written.contains(&it.version));
         let given = self.timers.given(name);
         // A put alone is an edit, which keeps the timer that is there. Even an equal value's may be of
-        // another life, and no `seq` shows that, since the dump may be of another history.
-        let ends_life = self.overwrites && value.is_some() && found.is_some();
+        // another life.
+        let is_another_life = |it: &Versioned| !self.timers.still_runs(name, it.version);
+        let ends_life =
+            self.overwrites && value.is_some() && found.as_ref().is_some_and(is_another_life);
         let timer = match (value, &found) {
             (Some(_), _) if ends_life || found.is_none() => given,
             // Its key had ended when the dump was made, so this one is of another life.

@@ -1,39 +1,45 @@
-//! What a load does to its group's idempotency keys.
+//! What a load of a group's own dump tells the group, so that later replays of commits are judged rightly.
 
 use std::pin::pin;
 
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use shardroot_client::{Error, GroupReader};
-use shardroot_groups::once::Later;
+use shardroot_groups::{Covers, Reload, Reloaded};
 use shardroot_store::Seq;
 
-/// The group of `reader` is about to get its own dump of `seq`. If it is empty, that restores it, and
-/// no key may go on saying that a later commit is saved. If it `overwrites` one that is not, nothing shows
-/// how much of those will stay. Any load may bring back commits whose keys an earlier restore has ended.
-/// It says whether the load must call [`finish`], if the dump has the whole group.
-pub async fn take_back(reader: &GroupReader, seq: Seq, overwrites: bool) -> Result<bool> {
-    let later = match pin!(reader.lanes(b"")).try_next().await? {
-        None => Later::Go,
-        Some(_) if overwrites => Later::MayStay,
-        Some(_) => Later::Stay,
-    };
-    let why = match reader.take_back_keys(seq, later).await {
-        Ok(true) => return Ok(later == Later::Stay),
-        Ok(false) | Err(Error::Denied(_)) if later == Later::Stay => return Ok(false),
-        Ok(false) => "its leader runs release 0.6.0".into(),
-        Err(Error::Denied(why)) => why,
-        Err(error) => return Err(error).context("nothing was loaded"),
-    };
-    tracing::warn!(
-        "if the group had commits after this dump, their idempotency keys stand for up to eleven \
-         minutes, and a repeat applies nothing: {why}"
-    );
-    Ok(false)
+/// Such a load, once the group has recorded it.
+pub struct Recorded {
+    load: Reload,
+    began: Seq,
+    pub done: Reloaded,
 }
 
-/// A load that only adds has saved all of the dump of `seq`, so a replay must not send its letters again.
-pub async fn finish(reader: &GroupReader, seq: Seq) -> Result<()> {
-    let done = reader.take_back_keys(seq, Later::Stayed).await;
-    done.map(drop).context("the load is incomplete: run it again")
+impl Recorded {
+    /// The group of `reader` is about to get its own dump of `seq`. It warns if that cannot be recorded.
+    pub async fn begin(
+        reader: &GroupReader,
+        (seq, covers): (Seq, Covers),
+        overwrites: bool,
+    ) -> Result<Option<Self>> {
+        let is_empty = pin!(reader.lanes(b"")).try_next().await?.is_none();
+        let load = Reload { seq, covers, is_empty, overwrites };
+        let why = match reader.begin_reload(load).await {
+            Ok(Some(began)) => return Ok(Some(Self { load, began, done: Reloaded::default() })),
+            Ok(None) => "its leader runs release 0.6.0".into(),
+            Err(Error::Denied(why)) => why,
+            Err(error) => return Err(error).context("nothing was loaded"),
+        };
+        tracing::warn!(
+            "a repeat of a commit or a letter is judged as if there had been no load, so if the group \
+             had commits after this dump, their idempotency keys stand for up to eleven minutes: {why}"
+        );
+        Ok(None)
+    }
+
+    /// No commit of the load can come any more.
+    pub async fn end(self, reader: &GroupReader, is_complete: bool) -> Result<()> {
+        let ended = reader.end_reload(self.load, self.began, Reloaded { is_complete, ..self.done });
+        ended.await.context("the load is incomplete: run it again")
+    }
 }

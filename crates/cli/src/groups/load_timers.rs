@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use shardroot_client::GroupReader;
 use shardroot_groups::timers::Timer;
-use shardroot_store::{Bytes, limits};
+use shardroot_store::{Bytes, Seq, limits};
 
 /// A timer that is there stands for one of the dump if it has at most so much longer to run.
 const SLACK: Duration = Duration::from_secs(1);
@@ -29,9 +29,9 @@ enum Start {
     Known(Duration, Instant),
 }
 
-/// The time that a timer has left, and since when it runs, if it does.
+/// The time that a timer has left, since when it runs, if it does, and its id, if its dump has one.
 #[derive(Clone, Copy)]
-struct Given(Duration, Option<Instant>);
+struct Given(Duration, Option<Instant>, Option<u64>);
 
 impl Given {
     fn left(self) -> Duration {
@@ -46,8 +46,10 @@ pub struct Timers {
     given: BTreeMap<Name, Given>,
     run_out: BTreeSet<Name>,
     /// Those that the group had when the first was given, as after a load that was cut short. A key has
-    /// the least time that any had left.
-    there: Option<BTreeMap<Name, Duration>>,
+    /// the time left and the id of its earliest.
+    there: Option<BTreeMap<Name, (Duration, Option<u64>)>>,
+    /// The `seq` of that moment.
+    listed: Seq,
 }
 
 impl Timers {
@@ -57,7 +59,12 @@ impl Timers {
     }
 
     /// Takes one of the dump's, which is for `group`.
-    pub async fn add(&mut self, group: &GroupReader, name: Name, left: Duration) -> Result<()> {
+    pub async fn add(
+        &mut self,
+        group: &GroupReader,
+        name: Name,
+        (left, id): (Duration, Option<u64>),
+    ) -> Result<()> {
         if left.is_zero() || self.run_out.contains(&name) {
             self.given.remove(&name);
             self.run_out.insert(name);
@@ -72,8 +79,8 @@ impl Timers {
             self.start = ago.map_or(Start::Put, |ago| Start::Known(ago, Instant::now()));
         }
         let new = match self.start {
-            Start::Known(ago, at) => Given(left.saturating_sub(ago), Some(at)),
-            _ => Given(left, None),
+            Start::Known(ago, at) => Given(left.saturating_sub(ago), Some(at), id),
+            _ => Given(left, None, id),
         };
         let old = self.given.entry(name).or_insert(new);
         if new.left() < old.left() {
@@ -81,10 +88,11 @@ impl Timers {
         }
         if self.there.is_none() {
             let (there, mut dump) = (self.there.insert(BTreeMap::new()), group.dump().await?);
+            self.listed = dump.head.seq;
             while let Some(chunk) = dump.next().await?.filter(|it| it.entries.is_empty()) {
-                for Timer { lane, key, left } in chunk.timers {
-                    let least = there.entry((lane, key)).or_insert(left);
-                    *least = left.min(*least);
+                for Timer { lane, key, left, id } in chunk.timers {
+                    let least = there.entry((lane, key)).or_insert((left, id));
+                    *least = (left, id).min(*least);
                 }
             }
         }
@@ -109,7 +117,15 @@ impl Timers {
     /// The same as [`given`](Self::given), unless a timer there stands for it.
     pub fn lacking(&self, name: &Name) -> Option<Duration> {
         let there = self.there.as_ref().and_then(|it| it.get(name));
-        self.given(name).filter(|left| there.is_none_or(|it| *it > *left + SLACK))
+        self.given(name).filter(|left| there.is_none_or(|it| it.0 > *left + SLACK))
+    }
+
+    /// Whether the key `name`, which is at `version`, still has the very timer that was dumped with it.
+    pub fn still_runs(&self, name: &Name, version: Seq) -> bool {
+        let there = self.there.as_ref().and_then(|it| it.get(name)?.1);
+        version <= self.listed
+            && there.is_some()
+            && there == self.given.get(name).and_then(|it| it.2)
     }
 
     /// Forgets that of `name`, which is saved.

@@ -78,6 +78,7 @@ pub struct KeyLine {
     pub value: Option<String>,
     pub value_base64: Option<String>,
     pub expire_after: Option<String>,
+    pub timer: Option<String>,
     pub age_s: Option<u64>,
     #[serde(default)]
     pub last: bool,
@@ -101,7 +102,7 @@ pub struct FirstLine {
     pub positions: Option<IgnoredAny>,
     tenures: IgnoredAny,
     pub rules: Option<Vec<RuleField>>,
-    pub partial: bool,
+    pub covers: shardroot_groups::Covers,
     pub store: Option<String>,
     shards: Option<u32>,
     partition: Option<u32>,

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use shardroot_groups::once::{Attempt, Later, TRY_LASTS};
+use shardroot_groups::once::{Attempt, TRY_LASTS};
+use shardroot_groups::{Covers, Reload, Reloaded};
 use shardroot_wire::pb;
+use shardroot_wire::pb::take_back_request::{self as asked, End};
 use tokio::sync::oneshot;
 use tonic::Code;
 
@@ -98,22 +100,40 @@ async fn hear_try(ended: Try, caller: &Caller) -> (Outcome, Option<u32>) {
 }
 
 impl GroupReader {
-    /// For a load of the group's own dump of `seq`: ends the idempotency keys of its `later` commits, or
+    /// Before a `load` of the group's own dump: records it, ends the idempotency keys of later commits or
     /// puts them in doubt, and brings back those that the dump had.
-    /// It says whether it could, which a leader of release 0.6.0 cannot.
-    pub async fn take_back_keys(&self, seq: Seq, later: Later) -> Result<bool> {
+    /// It gives the `seq` of that record, unless the leader runs release 0.6.0.
+    pub async fn begin_reload(&self, load: Reload) -> Result<Option<Seq>> {
+        self.take_back(load, None).await
+    }
+
+    /// Records what that load has `done`, once no commit of it can come.
+    pub async fn end_reload(&self, load: Reload, began: Seq, done: Reloaded) -> Result<()> {
+        let [lanes, commits] = [done.lanes, done.commits].map(Vec::from_iter);
+        let end = End { began, is_complete: done.is_complete, lanes, commits };
+        self.take_back(load, Some(end)).await.map(drop)
+    }
+
+    async fn take_back(&self, load: Reload, end: Option<End>) -> Result<Option<Seq>> {
+        let covers = match load.covers {
+            Covers::Keys => asked::Covers::Keys,
+            Covers::Lanes => asked::Covers::Lanes,
+            Covers::Group => asked::Covers::Group,
+        };
+        let end = &end;
         let call = |node: Node, header, group| async move {
             let request = pb::TakeBackRequest {
                 header: Some(header),
                 group: Some(group),
-                after_seq: seq,
-                is_whole: later == Later::Go,
-                only_adds: matches!(later, Later::Stay | Later::Stayed),
-                has_ended: later == Later::Stayed,
+                after_seq: load.seq,
+                is_empty: load.is_empty,
+                overwrites: load.overwrites,
+                covers: covers.into(),
+                end: end.clone(),
             };
             match rpc(&node).take_back(request).await {
-                Err(status) if status.code() == Code::Unimplemented => Ok(false),
-                done => Ok(done.map(|_| true)?),
+                Err(status) if status.code() == Code::Unimplemented => Ok(None),
+                done => Ok(Some(done?.into_inner().seq)),
             }
         };
         Ok(self.call(false, call).await?.0)

@@ -1,33 +1,23 @@
-//! Makes a position's records and stubs those of an earlier `seq`, when its group gets its dump of then.
+//! Makes a position's records those of an earlier `seq`, when its group gets its dump of then.
+//!
+//! A record does not say what its commit wrote. So it ends only if the group is empty, and comes back only if
+//! the dump has the whole group too. If any other load may change whether a commit is there, its record is put
+//! in doubt.
 //!
 //! A later restore may go forward again. So each that goes leaves a *span* for one more life of a record:
 //! the own key `jKEY-FROM-`, with its value. It counted from the `seq` `FROM` until that key's version.
 
 use bytes::Bytes;
 use shardroot_types::once::{self, LIFE};
-use shardroot_types::{Commit, Item, Page, Result, Scan, Seq};
+use shardroot_types::{Commit, Item, Page, Result, Scan};
 
 use crate::keys::{self, Copy};
-use crate::{Position, post, records, timers};
+use crate::{Covers, Position, Reload, timers};
 
 const RECORD: u8 = b'i';
 const SPAN: u8 = b'j';
 /// The most keys that one commit deals with.
 const PAGE: usize = 4096;
-
-/// What a load leaves of the commits that came after its dump.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Later {
-    /// Nothing, since the group is empty. Their keys end.
-    Go,
-    /// Any part, since it overwrites. Their keys are put in doubt.
-    MayStay,
-    /// Every value. Their keys stand. Such a load stops at the first key that has another value, so it
-    /// may bring nothing back.
-    Stay,
-    /// The same, once that load has saved its last key.
-    Stayed,
-}
 
 /// A walk that does so. The record of a commit that was not saved stands.
 pub struct TakeBack {
@@ -36,22 +26,24 @@ pub struct TakeBack {
     stem: Bytes,
     /// What is left to read, the last first.
     scans: Vec<Scan>,
-    after: Seq,
-    later: Later,
-    has_noted: bool,
+    load: Reload,
 }
 
 impl TakeBack {
-    /// That of the group at `position`, which gets its dump of `after`.
-    pub fn new(copy: Copy, position: Position, after: Seq, later: Later) -> Self {
+    /// That of the group at `position`, whose `load` is about to put its first key.
+    pub fn new(copy: Copy, position: Position, load: Reload) -> Self {
         let own = |rest: &[u8]| copy.own_key(position, &[], rest);
-        let stubs = (later == Later::Go).then(|| own(&[post::STUB]));
         // Only a record's timer shows where both are.
-        let only_adds = matches!(later, Later::Stay | Later::Stayed);
-        let records = (!only_adds).then(|| timers::queue(copy, (position, &[])));
-        let all = [own(&[SPAN])].into_iter().chain(records).chain(stubs);
+        let records =
+            (load.is_empty || load.overwrites).then(|| timers::queue(copy, (position, &[])));
+        let all = [own(&[SPAN])].into_iter().chain(records);
         let scans = all.map(|it| Scan::prefix(copy.first_shard, it).limit(PAGE)).collect();
-        Self { copy, stem: own(&[]), scans, after, later, has_noted: false }
+        Self { copy, stem: own(&[]), scans, load }
+    }
+
+    /// Whether the group is to be just what it was at the dump.
+    fn is_exact(&self) -> bool {
+        self.load.is_empty && self.load.covers == Covers::Group
     }
 
     /// The next commit to save, through a function that scans its store.
@@ -65,10 +57,6 @@ impl TakeBack {
             for item in entries {
                 commit = match self.kind(&item.key) {
                     SPAN => self.bring_back(commit, item, get)?,
-                    post::STUB if item.version > self.after => {
-                        self.leave_span(commit, &item, item.value.clone()).delete(shard, item.key)
-                    }
-                    post::STUB => commit,
                     _ => self.end_record(commit, item, get)?,
                 };
             }
@@ -76,20 +64,10 @@ impl TakeBack {
                 return Ok(Some(commit));
             }
         }
-        if std::mem::replace(&mut self.has_noted, true) {
-            return Ok(None);
-        }
-        // It tells couriers which commits are gone, so it must not outlast a load that brings some back.
-        let key = Bytes::from([&self.stem[..], &[post::RESTORED]].concat());
-        let last = get(&key)?.map(|it| records::decode::<Seq>(&it.value)).transpose()?;
-        Ok(match self.later {
-            Later::Go => Some(Commit::new().put(shard, key, records::encode(&self.after))),
-            Later::Stay => None,
-            _ => last.filter(|it| *it < self.after).map(|_| Commit::new().delete(shard, key)),
-        })
+        Ok(None)
     }
 
-    /// Ends the record that `timer` is for, if that is of a later commit.
+    /// Ends the record that `timer` is for, or puts it in doubt, unless its commit is sure to stay.
     fn end_record(
         &self,
         mut commit: Commit,
@@ -97,20 +75,26 @@ impl TakeBack {
         get: impl Fn(&Bytes) -> Result<Option<Item>>,
     ) -> Result<Commit> {
         let key = Bytes::from([&timer.key[..keys::group_len(&timer.key)], &timer.value].concat());
-        let is_later = |it: &Item| self.kind(&key) == RECORD && it.version > self.after;
-        let Some(record) = get(&key)?.filter(is_later) else { return Ok(commit) };
+        let Some(record) = get(&key)?.filter(|_| self.kind(&key) == RECORD) else {
+            return Ok(commit);
+        };
+        let is_later = record.version > self.load.seq;
+        if !is_later && (self.is_exact() || !self.load.is_empty) {
+            return Ok(commit);
+        }
+        let is_gone = is_later && self.load.is_empty;
         let (shard, doubted) = (self.copy.first_shard, once::in_doubt(&record.value));
         match once::with_its_seq(&record.value, record.version) {
             Some(saved) => commit = self.leave_span(commit, &record, saved.into()),
-            None if self.later == Later::Go && record.value == doubted => {
+            None if is_gone && record.value == doubted => {
                 commit = self.leave_span(commit, &record, record.value.clone());
             }
             None => return Ok(commit),
         }
-        Ok(match self.later {
+        Ok(match is_gone {
             // Its timer would cut the next record's life short.
-            Later::Go => commit.delete(shard, key).delete(shard, timer.key),
-            _ => commit.put(shard, key, doubted),
+            true => commit.delete(shard, key).delete(shard, timer.key),
+            false => commit.put(shard, key, doubted),
         })
     }
 
@@ -131,16 +115,11 @@ impl TakeBack {
             span.key[self.stem.len() + 1..].split_last_chunk::<18>().expect("it is a span");
         let key = Bytes::from([&self.stem, own].concat());
         let counted =
-            keys::hex(&from[1..17]).is_some_and(|it| (it..span.version).contains(&self.after));
-        Ok(match self.kind(&key) {
+            keys::hex(&from[1..17]).is_some_and(|it| (it..span.version).contains(&self.load.seq));
+        Ok(match self.is_exact() {
             _ if !counted || get(&key)?.is_some() => commit,
-            RECORD if matches!(self.later, Later::Stay | Later::Stayed) => {
-                self.put_timed(commit, key, once::in_doubt(&span.value).into())
-            }
-            RECORD => self.put_timed(commit, key, span.value),
-            // A stub has no form for doubt, and one without its letter would drop that letter's replay.
-            _ if self.later == Later::Stay => commit,
-            _ => commit.put(self.copy.first_shard, key, span.value),
+            true => self.put_timed(commit, key, span.value),
+            false => self.put_timed(commit, key, once::in_doubt(&span.value).into()),
         })
     }
 

@@ -2,18 +2,18 @@
 
 use std::collections::HashMap;
 use std::fmt::Write;
-use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use shardroot_types::{
-    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Op, Page, Read, Scan, Seq, once,
+    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Op, Page, Read, Scan, Seq,
 };
 
 use super::book::Book;
-use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, RESTORED, SETBACKS, id_of};
+use super::replay::{Double, Replay, Ruling};
+use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, SETBACKS, id_of};
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
@@ -47,17 +47,19 @@ pub struct Round<'a, F> {
     seen: Seq,
     /// See [`Delivered::setbacks`].
     setbacks: u64,
-    /// The `seq`s that the last restore of the sender alone took back, once a letter has needed them.
-    undone: Range<Seq>,
 }
 
 type Known = HashMap<Bytes, Option<Seq>>;
+/// What a letter leaves among its receiver's own keys.
+type Notes<'a> = (&'a [(Bytes, Seq)], Option<&'a Replay>);
 
 /// A letter's commit at its receiver, and the values that it gives to marks and stubs.
 struct Delivery {
     group: Group,
     ops: Vec<Op>,
     notes: Vec<(Bytes, Seq)>,
+    /// The stub that it has met, and the id that goes with that.
+    double: Option<((Bytes, Seq), Option<Seq>)>,
 }
 
 impl<F: Fleet> Courier<F> {
@@ -96,7 +98,6 @@ impl<F: Fleet> Courier<F> {
             known,
             seen,
             setbacks,
-            undone: 0..0,
         };
         if let Some(found) = found {
             let record: Delivered = records::decode(&found.value)?;
@@ -140,11 +141,6 @@ impl<F: Fleet> Round<'_, F> {
         let opened = letters.entries.into_iter().map(open).collect::<Result<Vec<_>>>()?;
         let last = opened.last().map(|(id, letter)| (letter.course, *id));
         self.learn(opened.iter().flat_map(|it| self.keys_of(&it.1)).flatten().collect()).await?;
-        let has_stub =
-            |letter| self.keys_of(letter)[3].as_ref().is_some_and(|it| self.known[it].is_some());
-        if opened.iter().any(|it| has_stub(&it.1)) {
-            self.undone = self.read_undone().await?;
-        }
         // Only a course's own mark keeps its letters in order.
         for mut rest in opened.chunk_by(|left, right| left.1.course == right.1.course) {
             let mut window = rest.len();
@@ -162,17 +158,6 @@ impl<F: Fleet> Round<'_, F> {
             }
         }
         self.settle(last).await.map(|()| letters.cursor.is_some())
-    }
-
-    async fn read_undone(&self) -> Result<Range<Seq>> {
-        let (site, Seat { copy, .. }) = self.from;
-        let key = copy.own_key(self.outbox.position(), &[], &[RESTORED]);
-        let get = vec![Read::Get { shard: copy.first_shard, key }];
-        let (_, mut reads) = self.courier.pool.read(site.partition, Some(site.origin), get).await?;
-        Ok(match reply!(reads.answers.pop(), Some(Answer::Value(found)) => found) {
-            Some(found) => records::decode::<Seq>(&found.value)?.saturating_add(1)..found.version,
-            None => 0..0,
-        })
     }
 
     /// The receiver's mark for `letter`, its named mark, its stub, and a keyed one's second stub.
@@ -197,20 +182,15 @@ impl<F: Fleet> Round<'_, F> {
             return None;
         }
         let has_come = known(&named) >= Some(id);
-        let is_retry = known(&stub).is_some_and(|earlier| match letter.keyed {
-            Some((_, time)) => {
-                time.saturating_sub(earlier) < once::LIFE.as_micros() as u64
-                    || known(&last_id).is_some_and(|it| self.undone.contains(&it))
-            }
-            // Within a course the sender's receipts decide what is a retry.
-            None => earlier != letter.course,
-        });
+        let stub_found = stub.clone().zip(known(&stub)).filter(|_| !has_come);
+        let double = stub_found.map(|it| (it, known(&last_id)));
         let left = letter.keyed.map_or(letter.course, |it| it.1);
         let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, left), (last_id, id)];
         Some(Delivery {
             group: Group { lanes: letter.lanes.clone(), ..Group::new(self.outbox.to.clone()) },
-            ops: if has_come || is_retry { Vec::new() } else { letter.ops.clone() },
+            ops: if has_come { Vec::new() } else { letter.ops.clone() },
             notes: notes.into_iter().filter_map(|(key, it)| Some((key?, it))).collect(),
+            double,
         })
     }
 
@@ -220,11 +200,13 @@ impl<F: Fleet> Round<'_, F> {
         let (mut known, mut commits, mut sent) = (self.known.clone(), Vec::new(), Vec::new());
         let mut ready = letters.len();
         for (place, (id, letter)) in letters.iter().enumerate() {
-            let Some(Delivery { group, ops, notes }) = self.delivery(&known, *id, letter) else {
+            let Some(Delivery { group, ops, notes, double }) = self.delivery(&known, *id, letter)
+            else {
                 continue;
             };
-            let Ok(commit) = self.placed(&known, &group, Commit { ops, ..Commit::new() }, &notes)
-            else {
+            let placed =
+                self.placed(&known, &group, Commit { ops, ..Commit::new() }, (&notes, None));
+            let (Ok(commit), None) = (placed, double) else {
                 ready = place;
                 break;
             };
@@ -243,19 +225,33 @@ impl<F: Fleet> Round<'_, F> {
 
     /// Applies `letter`, unless the receiver has had it.
     async fn hand_over(&mut self, id: Seq, letter: &Envelope) -> Result<()> {
-        let Some(Delivery { group, ops, notes }) = self.delivery(&self.known, id, letter) else {
+        let Some(Delivery { group, mut ops, notes, double }) =
+            self.delivery(&self.known, id, letter)
+        else {
             return Ok(());
         };
+        let mut replay = None;
+        if let Some((stub, last_id)) = double {
+            let (outbox, from, to) = (self.outbox, self.from, (self.to.0, &self.to.1));
+            let double = Double { outbox, from, to, id, letter, stub, last_id };
+            let judged = double.judge(&self.courier.pool).await?;
+            ops.retain(|_| judged.ruling != Ruling::Drop);
+            replay = Some(judged);
+        }
         let (course, whole) = (letter.course, Commit { ops: ops.clone(), ..Commit::new() });
-        let mut saved = self.apply(&group, whole, &notes).await;
+        let own = (&notes[..], replay.as_ref());
+        let mut saved = match replay.as_ref().map(|it| it.ruling) {
+            Some(Ruling::SetAside(why)) => Err(Fault::Changed(why.into())),
+            _ => self.apply(&group, whole, own).await,
+        };
         // If the fault is not the letter's, these fail too.
         if let Err(Fault::Changed(why)) = &saved {
             let texts = texts(self.outbox, why, &group, &ops);
             let key = format!("{UNDELIVERED}from-{}-{course:x}-{id:x}", self.outbox.position());
-            saved = self.apply(&group, set_aside(&texts, &key, true), &notes).await;
+            saved = self.apply(&group, set_aside(&texts, &key, true), own).await;
             // The receiver's keys may leave no number for an append.
             if let Err(Fault::Changed(_)) = saved {
-                saved = self.apply(&group, set_aside(&texts, &key, false), &notes).await;
+                saved = self.apply(&group, set_aside(&texts, &key, false), own).await;
             }
         }
         self.has_saved(notes, saved)
@@ -269,7 +265,7 @@ impl<F: Fleet> Round<'_, F> {
     }
 
     /// Saves a commit of the receiver, with `notes` among its own keys if those are as they were read.
-    async fn apply(&self, group: &Group, commit: Commit, notes: &[(Bytes, Seq)]) -> Result<Seq> {
+    async fn apply(&self, group: &Group, commit: Commit, notes: Notes<'_>) -> Result<Seq> {
         let commit = self.placed(&self.known, group, commit, notes)?;
         self.courier.pool.commit(self.to.0, commit, Carry::Nothing).await
     }
@@ -280,11 +276,14 @@ impl<F: Fleet> Round<'_, F> {
         known: &Known,
         group: &Group,
         mut commit: Commit,
-        notes: &[(Bytes, Seq)],
+        (notes, replay): Notes<'_>,
     ) -> Result<Commit> {
         let (seat, to) = (&self.to.1, (group, Position::of(&group.name)));
         Translator::default().commit(to, Some(seat), &mut commit).map_err(Fault::Changed)?;
         let shard = seat.copy.first_shard;
+        if let Some(Replay { arrivals: (key, value), .. }) = replay {
+            commit = commit.put(shard, key.clone(), value.clone());
+        }
         for (key, value) in notes {
             let as_read =
                 known[key].map_or(Expect::Absent, |it| Expect::Value(records::encode(&it)));

@@ -102,8 +102,11 @@ impl Groups for Rpc {
         self.0.begin_load(request.into_inner()).await.map(Response::new)
     }
 
-    async fn take_back(&self, request: Request<pb::TakeBackRequest>) -> Result<Response<pb::Done>> {
-        self.0.take_back(request.into_inner()).await.map(|()| Response::new(pb::Done {}))
+    async fn take_back(
+        &self,
+        request: Request<pb::TakeBackRequest>,
+    ) -> Result<Response<pb::TakenBack>> {
+        self.0.take_back(request.into_inner()).await.map(|seq| Response::new(pb::TakenBack { seq }))
     }
 
     async fn change_hold(

@@ -1,9 +1,12 @@
-//! Ends the idempotency keys of the commits that the restore of one group takes back.
+//! Records the load of a group's own dump, and ends the idempotency keys of the commits that it takes back.
 
 use std::sync::Arc;
 
-use shardroot_groups::once::{Later, TakeBack};
-use shardroot_store::Group;
+use shardroot_groups::fleet::Carry;
+use shardroot_groups::once::TakeBack;
+use shardroot_groups::{Covers, Reload, Reloaded};
+use shardroot_store::{Commit, Group, Seq};
+use shardroot_wire::pb::take_back_request::{self as asked, End};
 use shardroot_wire::{pb, status_of};
 use tonic::Status;
 
@@ -16,25 +19,45 @@ impl Service {
     pub(super) async fn take_back(
         self: &Arc<Self>,
         request: pb::TakeBackRequest,
-    ) -> Result<(), Status> {
+    ) -> Result<Seq, Status> {
+        let covers = match request.covers() {
+            asked::Covers::Keys => Covers::Keys,
+            asked::Covers::Lanes => Covers::Lanes,
+            asked::Covers::Group => Covers::Group,
+        };
+        let pb::TakeBackRequest { after_seq: seq, is_empty, overwrites, .. } = request;
+        let load = Reload { seq, covers, is_empty, overwrites };
         let group = Group::from(request.group.unwrap_or_default());
         let store = self.for_reads(&request.header.unwrap_or_default()).await?;
         let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
         let (position, (seat, _)) = view.seat(&group).map_err(status_of)?;
         let deed = view.survey.deeds().find(|it| it.value.positions.contains(position));
         let deed = deed.expect("a seat has a deed");
-        let later = match (request.is_whole, request.only_adds) {
-            (true, _) => Later::Go,
-            (false, false) => Later::MayStay,
-            (false, true) if request.has_ended => Later::Stayed,
-            (false, true) => Later::Stay,
+        let save = async |commit: Commit| {
+            let commit = commit.under(deed.value.key(), deed.version);
+            self.pool()
+                .commit(view.survey.site, commit, Carry::Nothing)
+                .await
+                .map_err(super::rpc::status)
         };
-        let mut walk = TakeBack::new(seat.copy, position, request.after_seq, later);
+        if let Some(End { began, is_complete, lanes, commits }) = request.end {
+            let [lanes, commits] =
+                [lanes, commits].map(|it| it.into_iter().take(Reloaded::LISTED).collect());
+            return save(load.end(
+                (seat.copy, &group.name),
+                began,
+                Reloaded { is_complete, lanes, commits },
+            ))
+            .await;
+        }
+        let mut walk = TakeBack::new(seat.copy, position, load);
         loop {
             let own = under(&store, deed);
             let step = blocking(move || Ok((walk.next(|it| own.scan(it))?, walk)));
-            let (Some(commit), rest) = step.await? else { return Ok(()) };
-            self.commit_under(view.survey.site, deed, commit).await?;
+            let (Some(commit), rest) = step.await? else {
+                return save(load.begin(seat.copy, &group.name)).await;
+            };
+            save(commit).await?;
             walk = rest;
         }
     }

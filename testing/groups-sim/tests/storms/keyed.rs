@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use shardroot_groups::once::{Attempt, Later, TakeBack};
+use shardroot_groups::once::{Attempt, TakeBack};
 use shardroot_groups::timers::{Agenda, Timekeeper};
-use shardroot_groups::{Position, Seat, Translator};
+use shardroot_groups::{Covers, Position, Reload, Reloaded, Seat, Translator};
 use shardroot_store::{
     Bytes, Cause, Commit, CommitError, Expect, Group, Outcome, Scan, Store, limits,
 };
@@ -17,10 +17,14 @@ use crate::races::founded;
 use crate::rounds::chain_of_appends;
 use crate::storm::Storm;
 
-struct Tenant {
-    group: Group,
-    store: Store,
-    seat: Seat,
+pub const INTO_EMPTY: Reload = Reload { is_empty: true, ..OVERWRITING };
+const OVERWRITING: Reload = Reload { overwrites: true, ..PLAIN };
+const PLAIN: Reload = Reload { seq: 0, covers: Covers::Group, is_empty: false, overwrites: false };
+
+pub struct Tenant {
+    pub group: Group,
+    pub store: Store,
+    pub seat: Seat,
     index: usize,
 }
 
@@ -54,7 +58,7 @@ impl Tenant {
         Self::named(storm, "acme")
     }
 
-    fn named(storm: &Storm, name: &'static str) -> Self {
+    pub fn named(storm: &Storm, name: &'static str) -> Self {
         let (group, surveys) = (Group::new(name), storm.surveys());
         let owner = surveys.iter().enumerate().find_map(|(index, survey)| {
             let deed =
@@ -65,7 +69,7 @@ impl Tenant {
         Self { group, store: storm.partitions[index].store.clone(), seat, index }
     }
 
-    fn send(&self, mut commit: Commit) -> Outcome {
+    pub fn send(&self, mut commit: Commit) -> Outcome {
         let group = (&self.group, Position::of(&self.group.name));
         commit.group = None;
         Translator::default().commit(group, Some(&self.seat), &mut commit).unwrap();
@@ -77,13 +81,13 @@ impl Tenant {
     }
 
     /// An attempt that meets no fault.
-    fn keyed(&self, commit: &Commit, key: &str) -> Outcome {
+    pub fn keyed(&self, commit: &Commit, key: &str) -> Outcome {
         let mut attempt = self.attempt(commit, key);
         std::iter::repeat(()).find_map(|()| attempt.hear(self.send(attempt.next()))).unwrap()
     }
 
     /// Lets time pass, and runs the timers.
-    fn wait(&self, storm: &Storm, minutes: u64) {
+    pub fn wait(&self, storm: &Storm, minutes: u64) {
         let mut keeper = Timekeeper::new(std::sync::Arc::<Agenda>::default());
         storm.world.run_for(Duration::from_mins(minutes));
         for _ in 0..10 {
@@ -94,11 +98,24 @@ impl Tenant {
         }
     }
 
-    fn take_back(&self, seq: u64, later: Later) {
-        let mut walk = TakeBack::new(self.seat.copy, Position::of(&self.group.name), seq, later);
+    /// Begins a `load` of its dump of `seq`, and gives the `seq` of that.
+    pub fn begin_load(&self, load: Reload) -> u64 {
+        let mut walk = TakeBack::new(self.seat.copy, Position::of(&self.group.name), load);
         while let Some(step) = walk.next(|it| self.store.scan(it)).unwrap() {
             self.store.commit(step).unwrap();
         }
+        self.store.commit(load.begin(self.seat.copy, &self.group.name)).unwrap().seq
+    }
+
+    pub fn end_load(&self, load: Reload, began: u64, done: Reloaded) {
+        self.store.commit(load.end((self.seat.copy, &self.group.name), began, done)).unwrap();
+    }
+
+    /// Records a load of its dump of `seq`, and leaves its keys as they are.
+    pub fn take_back(&self, seq: u64, kind: Reload) {
+        let (load, done) =
+            (Reload { seq, ..kind }, Reloaded { is_complete: true, ..<_>::default() });
+        self.end_load(load, self.begin_load(load), done);
     }
 
     fn versions(&self, prefix: &str) -> Vec<u64> {
@@ -265,7 +282,7 @@ fn a_restore_of_its_group_ends_only_the_keys_of_later_saved_commits() {
     let [kept, undone] = ["kept", "undone"].map(|key| tenant.keyed(&commit, key).unwrap().seq);
     tenant.keyed(&guarded, "failed").unwrap_err();
     tenant.wait(&storm, 9);
-    tenant.take_back(kept, Later::Go);
+    tenant.take_back(kept, INTO_EMPTY);
     tenant.send(Commit::new().put(0, "door", "")).unwrap();
     assert_eq!(tenant.keyed(&commit, "kept").unwrap().seq, kept);
     assert!(matches!(tenant.keyed(&guarded, "failed"), Err(CommitError::Conflict(_))));
@@ -321,45 +338,61 @@ fn each_of_several_restores_leaves_the_keys_that_its_moment_had() {
     let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
     let seq_of = |key| tenant.keyed(&commit, key).unwrap().seq;
     let [one, two, three] = ["1", "2", "3"].map(seq_of);
-    tenant.take_back(one, Later::Go);
+    tenant.take_back(one, INTO_EMPTY);
     let replayed = seq_of("2");
-    tenant.take_back(two, Later::Go);
+    tenant.take_back(two, INTO_EMPTY);
     assert_eq!(["1", "2"].map(seq_of), [one, two]);
-    tenant.take_back(replayed, Later::Go);
+    tenant.take_back(replayed, INTO_EMPTY);
     assert_eq!(seq_of("2"), replayed);
-    tenant.take_back(three, Later::Go);
+    tenant.take_back(three, INTO_EMPTY);
     assert_eq!(["2", "3"].map(seq_of), [two, three]);
 
-    tenant.take_back(one, Later::MayStay);
+    tenant.take_back(one, OVERWRITING);
     assert!(is_unknown(&tenant.keyed(&commit, "3")) && seq_of("1") == one);
-    tenant.take_back(two, Later::Go);
+    tenant.take_back(two, INTO_EMPTY);
     assert!(seq_of("2") == two && seq_of("3") > replayed);
     tenant.wait(&storm, 12);
     let own = tenant.seat.copy.own_key(Position::of(b"acme"), b"", b"");
     let left = tenant.store.scan(Scan::prefix(tenant.seat.copy.first_shard, own)).unwrap().entries;
-    assert_eq!(left.len(), 1, "only the note of its last restore stays");
+    assert_eq!(left.len(), 6, "only the records of its loads stay");
 }
 
 /// Bug 1931.
 #[test]
 fn any_load_that_may_bring_a_commit_back_brings_back_its_key() {
-    for (is_in_doubt, undoing) in [(true, Later::Go), (true, Later::MayStay), (false, Later::Stay)]
-    {
+    for (is_in_doubt, undoing) in [(true, INTO_EMPTY), (true, OVERWRITING), (false, PLAIN)] {
         let storm = founded();
         let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
         let seq_of = |key| tenant.keyed(&commit, key).unwrap().seq;
         let [early, _] = ["1", "2"].map(seq_of);
         if is_in_doubt {
-            tenant.take_back(early, Later::MayStay);
+            tenant.take_back(early, OVERWRITING);
         }
         let before = tenant.store.head().seq;
-        tenant.take_back(early, Later::Go);
+        tenant.take_back(early, INTO_EMPTY);
         let later = seq_of("3");
         tenant.take_back(before, undoing);
         assert!(is_unknown(&tenant.keyed(&commit, "2")), "{undoing:?}");
         assert_eq!(seq_of("1"), early);
         let stands = tenant.keyed(&commit, "3").is_ok_and(|it| it.seq == later);
-        assert_eq!(stands, undoing == Later::Stay);
+        assert_eq!(stands, undoing == PLAIN);
+    }
+}
+
+/// Bug 1956.
+#[test]
+fn no_load_of_part_of_a_group_leaves_a_receipt_that_may_be_wrong() {
+    for covers in [Covers::Lanes, Covers::Keys] {
+        let storm = founded();
+        let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
+        let seq_of = |key| tenant.keyed(&commit, key).unwrap().seq;
+        let [one, two, three] = ["1", "2", "3"].map(seq_of);
+        tenant.take_back(one, INTO_EMPTY);
+        tenant.take_back(two, Reload { covers, ..INTO_EMPTY });
+        assert!(["1", "2"].iter().all(|it| is_unknown(&tenant.keyed(&commit, it))));
+        assert!(seq_of("3") > three);
+        tenant.take_back(three, INTO_EMPTY);
+        assert_eq!(["1", "2", "3"].map(seq_of), [one, two, three]);
     }
 }
 
@@ -375,10 +408,11 @@ fn a_late_replay_after_its_groups_restore_sends_no_letter_again() {
         tenant.wait(storm, 12);
         (seq, storm.received())
     };
-    tenant.take_back(send(&mut storm).0 - 1, Later::Go);
+    tenant.take_back(send(&mut storm).0 - 1, INTO_EMPTY);
+    tenant.take_back(tenant.store.head().seq, INTO_EMPTY);
     assert_eq!(send(&mut storm).1, ["1"]);
     let (reused, received) = send(&mut storm);
     assert_eq!(received, ["2"]);
-    tenant.take_back(reused, Later::Go);
+    tenant.take_back(reused, INTO_EMPTY);
     assert_eq!(send(&mut storm).1, ["3"]);
 }

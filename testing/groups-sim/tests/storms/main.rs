@@ -19,6 +19,7 @@ mod notes;
 mod outrun;
 mod partition;
 mod races;
+mod reloads;
 mod rounds;
 mod steering;
 mod storm;

@@ -243,7 +243,29 @@ fn an_overwritten_key_has_no_timer_of_another_life() {
     }
 }
 
-/// Bugs 1938 and 1954.
+/// Bugs 1938 and 1967.
+#[test]
+fn an_overwritten_key_keeps_the_very_timer_that_was_dumped_with_it() {
+    let pool = Pool::start(1);
+    for key in ["edited", "renewed", "same"] {
+        pool.last(&format!("put --group=a {key} v --expire-after=5h"));
+    }
+    let mut lines = pool.call("dump --group=a").run().success().lines();
+    // As if four hours had passed since.
+    lines[1..4].iter_mut().for_each(|timer| timer["expire_after"] = json!("9h"));
+    let dump: String = lines.iter().map(|line| format!("{line}\n")).collect();
+    pool.apply(&[json!({"group": "a", "ops": [{"op": "delete", "key": "renewed"}]})]);
+    pool.last("put --group=a renewed v --expire-after=1h");
+    pool.last("put --group=a edited w");
+    for _ in 0..2 {
+        pool.call("load --group=a --overwrite").input(dump.clone()).run().success();
+        let left = [("edited".into(), 5), ("same".into(), 5), ("renewed".into(), 9)];
+        assert_eq!(pool.hours_left(), left);
+        assert_eq!(pool.last("get --group=a edited")["value"], "v");
+    }
+}
+
+/// Bug 1954.
 #[test]
 fn an_overwritten_equal_value_gets_the_dumps_timer() {
     let pool = Pool::start(1);
@@ -253,6 +275,7 @@ fn an_overwritten_equal_value_gets_the_dumps_timer() {
     let mut lines = pool.call("dump --group=a").run().success().lines();
     // As if it were of another history, in which both had later lives.
     lines[1..3].iter_mut().for_each(|timer| timer["expire_after"] = json!("9h"));
+    lines[1..3].iter_mut().for_each(|timer| timer["timer"] = json!("1954"));
     let dump: String = lines.iter().map(|line| format!("{line}\n")).collect();
     pool.apply(&[json!({"group": "a", "ops": [{"op": "delete", "key": "renewed"}]})]);
     pool.last("put --group=a renewed v --expire-after=1h");
