@@ -38,12 +38,26 @@ struct Connection {
     map_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
-struct Counted(Line);
+impl Connection {
+    fn close(&mut self) {
+        self.line = None;
+        std::mem::take(&mut self.usage).over.cancel();
+    }
+}
+
+/// A line, how many bytes it had received at the last sweep, and for how many sweeps before that.
+struct Counted(Line, u64, u32);
 
 impl Counted {
     fn new(line: Line) -> Self {
         OPEN.fetch_add(1, Relaxed);
-        Self(line)
+        Self(line, 0, 0)
+    }
+
+    fn note_sweep(&mut self) {
+        let Self(line, received, sweeps) = self;
+        let is_quiet = std::mem::replace(received, line.received()) == *received;
+        *sweeps = if is_quiet { sweeps.saturating_add(1) } else { 0 };
     }
 }
 
@@ -83,7 +97,7 @@ impl Connections {
     /// Calls end on the one that they began on.
     pub fn line(&self, addr: &str, dial: impl FnOnce() -> Result<Line>) -> Result<Line> {
         let mut all = self.0.lock();
-        if let Some(Connection { line: Some(Counted(line)), usage, .. }) = all.get(addr)
+        if let Some(Connection { line: Some(Counted(line, ..)), usage, .. }) = all.get(addr)
             && !line.is_outdated()
         {
             usage.by_any_call.store(0, Relaxed);
@@ -102,6 +116,20 @@ impl Connections {
     /// Gives later calls to `addr` a new connection.
     pub fn let_go(&self, addr: &str) {
         self.0.lock().get_mut(addr).into_iter().for_each(|it| it.line = None);
+    }
+
+    /// The same for one that seems dead, so its idle streams end too.
+    pub fn give_up(&self, addr: &str) {
+        self.0.lock().get_mut(addr).into_iter().for_each(Connection::close);
+    }
+
+    /// Whether nothing has come from `addr` for so long that a firewall may have forgotten its line.
+    pub fn is_dormant(&self, addr: &str) -> bool {
+        let all = self.0.lock();
+        let counted = all.get(addr).and_then(|it| it.line.as_ref());
+        counted.is_some_and(|Counted(line, received, sweeps)| {
+            *sweeps >= IDLE_AFTER - 1 && line.received() == *received
+        })
     }
 
     /// Held by whoever fetches the map from `addr`.
@@ -127,6 +155,7 @@ impl Connections {
         };
         let (mut all, mut idle, mut is_used) = (self.0.lock(), Vec::new(), false);
         for connection in all.values_mut() {
+            connection.line.iter_mut().for_each(Counted::note_sweep);
             let Connection { line, usage, .. } = &*connection;
             is_used |= age(&usage.by_request) < IDLE_AFTER;
             let (unused, has_stream) = (age(&usage.by_any_call), Arc::strong_count(usage) > 1);
@@ -136,8 +165,7 @@ impl Connections {
         }
         idle.sort_by_key(|it| it.0);
         for (_, connection) in idle.into_iter().take(if is_used { excess } else { usize::MAX }) {
-            connection.line = None;
-            std::mem::take(&mut connection.usage).over.cancel();
+            connection.close();
         }
     }
 }

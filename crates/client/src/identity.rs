@@ -100,7 +100,7 @@ impl Client {
     /// Record it before the first attempt. For a group, see [`GroupReader`](crate::GroupReader).
     pub async fn identity(&self, name: impl Into<Bytes>, number: u64) -> Result<Identity> {
         let id = Identity::new(name, number);
-        let born = Some(self.leader().await?.fence);
+        let born = Some(self.leader_for(None).await?.fence);
         Ok(Identity { born, home: Home::of(self.route()).map(Home::text), ..id })
     }
 

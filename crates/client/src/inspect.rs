@@ -134,17 +134,19 @@ impl Client {
 
     /// Waits for a leader, and asks it about the partition.
     pub async fn leader(&self) -> Result<Leader> {
-        self.leader_for(None).await
+        self.leader_for(None).await.inspect(|leader| self.route().seen.saw(leader.head.seq))
     }
 
-    /// The same on behalf of a `group`, as a certificate that is limited to groups must ask.
+    /// The same for the client's own use, and on behalf of any `group`, as a certificate that is
+    /// limited to groups must ask.
     pub(crate) async fn leader_for(&self, group: Option<crate::Group>) -> Result<Leader> {
         let (route, group) = (self.route(), &group.map(pb::Group::from));
         let call = |node: Node| async move {
-            let header = pb::Header { group: group.clone(), ..route.header().unwrap_or_default() };
+            let header =
+                pb::Header { group: group.clone(), ..route.leaders_header().unwrap_or_default() };
             let request = pb::ReadRequest { header: Some(header), reads: Vec::new() };
             let head = parse_head(node.rpc().read(request).await?.into_inner().head.as_ref())?;
-            route.seen.saw(head.seq);
+            route.seen.overheard(head.seq);
             let cursor = self.cursor(head.seq).ok_or(Malformed("a store needs an id"))?;
             // Callers take its origin for other `seq`s.
             let cursor = Cursor { line: 0, ..cursor };

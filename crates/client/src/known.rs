@@ -56,6 +56,9 @@ pub(crate) struct Seen {
     pub origin: OnceLock<(String, u64)>,
     /// The highest `seq` in any answer.
     seq: AtomicU64,
+    /// The highest in one that a caller got. A stale read waits for no more: the standbys may never
+    /// get the rest.
+    shown: AtomicU64,
     /// The highest from a store that was first asked whether it had passed the one before.
     pub waypoint: Mutex<Option<pb::Waypoint>>,
     /// Set once the store was found without that `seq`. Later commits may hide that, and cannot undo it.
@@ -83,7 +86,8 @@ impl Known {
             let addrs = seen.addrs.try_lock().map(|it| MutexGuard::leak(it).clone());
             let addrs = addrs.unwrap_or_default().into();
             let waypoint = seen.waypoint.try_lock().and_then(|it| *MutexGuard::leak(it)).into();
-            *seen = Arc::new(Seen { origin, seq: seen.seq().into(), waypoint, rollback, addrs });
+            let [shown, seq] = [seen.shown(), seen.seq()].map(AtomicU64::new);
+            *seen = Arc::new(Seen { origin, seq, shown, waypoint, rollback, addrs });
         }
         let (revivals, glimpses) =
             (Heritable::new(self.revivals.inherit()), self.glimpses.inherit());
@@ -292,7 +296,18 @@ impl Seen {
         self.seq.load(Relaxed)
     }
 
+    pub fn shown(&self) -> Seq {
+        self.shown.load(Relaxed)
+    }
+
+    /// Notes the `seq` of an answer that a caller gets, or that reads rely on.
     pub fn saw(&self, seq: Seq) {
+        self.overheard(seq);
+        self.shown.fetch_max(seq, Relaxed);
+    }
+
+    /// The same for one that the client has asked for by itself.
+    pub fn overheard(&self, seq: Seq) {
         self.seq.fetch_max(seq, Relaxed);
     }
 

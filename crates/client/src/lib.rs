@@ -16,6 +16,7 @@
 // The modules, from the bottom layer up. Each uses only those in the paragraphs before its own, and
 // the command's test `layers` holds them to that.
 
+mod laggards;
 mod pace;
 mod spread;
 

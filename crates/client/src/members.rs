@@ -5,7 +5,6 @@
 //! client cost as much as the cluster is large.
 
 use std::collections::HashSet;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -112,10 +111,7 @@ impl Route {
             is_led |= info.addr == *addr && !info.leader.is_empty();
             if self.seen.origin.get().is_some_and(|(_, epoch)| *epoch == info.epoch) {
                 // It is the `since` of new commits. The store cannot judge one that is far behind.
-                // But stale reads wait for it too, and the standbys may never get the very last.
-                let head = info.head.as_ref().map_or(0, |head| head.seq);
-                let earlier = self.last_head.swap(head, Ordering::Relaxed);
-                self.seen.saw(if fleet.config.max_stale.is_some() { earlier } else { head });
+                self.seen.overheard(info.head.as_ref().map_or(0, |head| head.seq));
             }
             if info.role() == pb::Role::Leader {
                 if info.head.as_ref().is_some_and(|head| head.seq < seen)
@@ -137,7 +133,7 @@ impl Route {
     /// A new leader may be behind for a moment. A read tells, before other commits hide a loss.
     async fn look_for_rollback(&self, addr: &str) {
         let Ok(mut rpc) = self.fleet.rpc(addr) else { return };
-        let read = rpc.read(pb::ReadRequest { header: self.header(), reads: Vec::new() });
+        let read = rpc.read(pb::ReadRequest { header: self.leaders_header(), reads: Vec::new() });
         if let Ok(Err(status)) = timeout(fleet::ASK_TIMEOUT, read).await {
             self.failure(status);
         }

@@ -1,6 +1,6 @@
 //! What a client knows of one partition, and how a request reaches it.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,12 +13,13 @@ use crate::budget::Why;
 use crate::crowd::Crowd;
 use crate::fleet::{self, Fleet, Rpc};
 use crate::known::Seen;
+use crate::laggards::Laggards;
 use crate::members;
 use crate::pace::{FalseAlarms, SUSPECT_AFTER, WARIEST, attend, within};
 use crate::search::{HOLD, Search, Want};
 use crate::spread::REPLICAS;
 use crate::succession::{Vigils, successor};
-use crate::{Error, Result};
+use crate::{Error, Result, Seq};
 
 /// How long a leader has to say that it still leads. A successor or a new connection is found sooner.
 const CONFIRMED_IN: Duration = Duration::from_secs(1);
@@ -58,8 +59,7 @@ pub(crate) struct Route {
     /// The leader's place among the members, or too high for one.
     leader: AtomicUsize,
     has_copies: AtomicBool,
-    /// The `seq` that a node last gave when it was asked for the members.
-    pub last_head: AtomicU64,
+    pub laggards: Laggards,
     /// For each turn: the last search for its replica had to settle for another.
     absent: [AtomicBool; REPLICAS],
     /// The leader that last answered a single call, and when. Its line is left out, so that it may close.
@@ -96,7 +96,7 @@ impl Route {
             is_loader,
             leader,
             has_copies,
-            last_head: AtomicU64::new(0),
+            laggards: Laggards::default(),
             absent,
             lead: Mutex::new(None),
             trouble,
@@ -105,10 +105,21 @@ impl Route {
         route
     }
 
+    /// The header of a call that may be answered by a stale copy, or only behind a barrier.
     pub fn header(&self) -> Option<pb::Header> {
+        let is_stale = self.fleet.config.max_stale.is_some();
+        self.header_at(if is_stale { self.seen.shown() } else { self.seen.seq() })
+    }
+
+    /// That of a commit, or of a question whether the leader has all that the client has heard of.
+    pub fn leaders_header(&self) -> Option<pb::Header> {
+        self.header_at(self.seen.seq())
+    }
+
+    fn header_at(&self, seen_seq: Seq) -> Option<pb::Header> {
         let (store_id, epoch) = self.seen.origin.get().cloned().unwrap_or_default();
         let (version, partition) = (PROTOCOL_VERSION, Some(self.partition));
-        let (seen_seq, generation) = (self.seen.seq(), self.fleet.known.generation(self.partition));
+        let generation = self.fleet.known.generation(self.partition);
         Some(pb::Header {
             version,
             partition,
@@ -184,7 +195,7 @@ impl Route {
                 info.store_id, info.epoch
             )));
         }
-        self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
+        self.seen.overheard(info.head.as_ref().map_or(0, |head| head.seq));
         self.learn_members(addr, info);
         self.fleet.follow(&self.itself, true);
         Ok(())
@@ -203,6 +214,14 @@ impl Route {
     pub fn note_trouble(&self, trouble: String) {
         *self.trouble.lock() = Some((trouble, Instant::now()));
         *self.lead.lock() = None;
+    }
+
+    /// Notes that `node` could not take a request, for the reason `why`.
+    pub fn note_refusal(&self, node: &Node, why: &str) {
+        self.note_trouble(format!("{}: {why}", node.addr));
+        if self.fleet.config.max_stale.is_some() {
+            self.laggards.note_refusal(&node.info);
+        }
     }
 
     pub fn timed_out(&self) -> Error {
@@ -269,11 +288,15 @@ impl Route {
     /// that has long been idle, and tell neither side.
     pub async fn reconnect(&self, node: &Node, want: Want) -> Result<Node> {
         // By then a leader that is dead has a successor.
+        let received = node.line.received();
         attend(WARIEST + self.fleet.pace.round_trip()).await;
-        if !self.is_mute(node).await {
+        // An answer counts only on this line, and another call may have had it replaced.
+        let is_mute = self.is_mute(node).await;
+        if node.line.received() != received {
             return std::future::pending().await;
+        } else if is_mute {
+            self.fleet.connections.give_up(&node.addr);
         }
-        self.fleet.redial(&node.addr);
         self.find(want, true).await
     }
 
@@ -382,7 +405,7 @@ impl Route {
                 node = tokio::select! {
                     result = call(node.clone()) => match result.map_err(|it| it.into_error(self, &node)) {
                         Err(Error::Unavailable(why)) => {
-                            self.note_trouble(format!("{}: {why}", node.addr));
+                            self.note_refusal(&node, &why);
                             pause.wait().await;
                             // A copy that lags still says that it follows.
                             want = want.next();

@@ -18,8 +18,8 @@ use tokio::time::sleep;
 
 use self::entrances::Entrances;
 use crate::budget::Why;
-use crate::fleet::Located;
-use crate::pace::{Awake, SUSPECT_AFTER};
+use crate::fleet::{Fleet, Located};
+use crate::pace::{Awake, SUSPECT_AFTER, within};
 use crate::route::{Node, Route, replaced};
 use crate::{Error, Result};
 
@@ -30,12 +30,16 @@ const TICK: Duration = Duration::from_millis(100);
 const ONE_MEMBER_FOR: Duration = Duration::from_millis(100);
 /// How long to hold out for the preferred replica when another will do.
 const PREFER_FOR: Duration = Duration::from_millis(50);
+/// The same for a copy that follows, when a nearer one may not. It may be in another region.
+const LAGGARD_AFTER: Duration = Duration::from_millis(500);
 /// How long to wait for a member to answer at its own address, when one has at another.
 const DIRECT_FOR: Duration = Duration::from_millis(100);
 /// The pause before an address is asked again doubles from the first of these to the second. After
 /// that it is a small share of the search's age, up to the third.
 const POLL: [Duration; 3] =
     [Duration::from_millis(2), Duration::from_millis(16), Duration::from_millis(500)];
+/// How long a connection that has long been idle may take over its first answer.
+const DORMANT_FOR: Duration = Duration::from_millis(700);
 /// How long a member may hold a call while some node serves. Until one does, it is [`LOST_AFTER`].
 pub(crate) const HOLD: Duration = Duration::from_secs(5);
 /// How often another partition's node is asked for its map again.
@@ -146,6 +150,8 @@ pub(crate) struct Search<'a> {
     followed: Option<Duration>,
     /// A node that will do, and when to settle for it.
     fallback: Option<(Node, Duration)>,
+    /// The same for the nearest of the [laggards](crate::laggards).
+    laggard: Option<(Node, Duration)>,
     /// Why the partition seems to be gone, or never to have been. One node's word is not enough,
     /// so this ends the search only if all have been heard, and none has shown otherwise.
     doubt: Option<Error>,
@@ -176,6 +182,7 @@ impl<'a> Search<'a> {
             served: Duration::ZERO,
             followed: None,
             fallback: None,
+            laggard: None,
             doubt: None,
             is_there: false,
             is_direct: false,
@@ -183,18 +190,23 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// One for whoever leads after `term`, whose leader at `silent` has stopped answering.
-    pub fn for_successor(route: &'a Route, term: u64, silent: String) -> Self {
-        let mut search = Self::new(route, Want::Leader { min_term: term + 1 }, true);
+    /// One for whoever leads after the leader that has gone `silent`.
+    pub fn for_successor(route: &'a Route, silent: Node) -> Self {
+        let Node { addr: silent, info, .. } = silent;
+        let mut search = Self::new(route, Want::Leader { min_term: info.term + 1 }, true);
         search.waiting.retain(|addr| *addr != silent);
         search.waiting.push_back(silent.clone());
-        Self { silent: Some(silent), followed: Some(Duration::ZERO), ..search }
+        // If that was reached through a tunnel, the members' own addresses may lead nowhere.
+        let followed = (info.addr == silent).then_some(Duration::ZERO);
+        Self { silent: Some(silent), followed, ..search }
     }
 
     pub async fn run(mut self) -> Result<Node> {
         loop {
             let age = self.clock.age();
-            if let Some((node, _)) = self.fallback.take_if(|(_, until)| *until <= age) {
+            let is_due = |(_, until): &mut (Node, Duration)| *until <= age;
+            let due = self.fallback.take_if(is_due);
+            if let Some((node, _)) = due.or_else(|| self.laggard.take_if(is_due)) {
                 return Ok(node);
             }
             if self.route.fleet.known.map().retired.contains_key(&self.route.partition) {
@@ -210,7 +222,8 @@ impl<'a> Search<'a> {
                 return Err(doubt);
             }
             self.look_further();
-            let due = due.into_iter().chain(self.fallback.as_ref().map(|it| it.1)).min();
+            let settling = self.fallback.iter().chain(&self.laggard).map(|it| it.1);
+            let due = due.into_iter().chain(settling).min();
             let heard = tokio::select! {
                 biased;
                 Some(heard) = self.asking.next() => Some(heard),
@@ -483,6 +496,14 @@ impl<'a> Search<'a> {
         let is_preferred = self.want.prefers(&node.info);
         let wait = match self.want {
             Want::Replica { .. } if node.info.role() != Role::Standby => PREFER_FOR,
+            Want::Nearest { .. }
+                if is_preferred
+                    && self.route.laggards.include(&node.info, self.route.seen.shown()) =>
+            {
+                self.laggard
+                    .get_or_insert_with(|| (node.clone(), self.clock.age() + LAGGARD_AFTER));
+                return Ok(false);
+            }
             // Those that it has only just named get as long as it took.
             Want::Nearest { .. }
                 if is_preferred && !node.info.members.iter().all(|it| self.asked.contains(it)) =>
@@ -521,6 +542,19 @@ pub(crate) fn serves(info: &pb::NodeInfo) -> bool {
     info.role().serves() && info.head.is_some()
 }
 
+/// As [`Fleet::identify`], but it dials again if a long idle connection seems to have been dropped.
+async fn identify(fleet: &Fleet, addr: &str, request: pb::LocateRequest) -> Result<Located> {
+    if fleet.connections.is_dormant(addr) {
+        let limit = DORMANT_FOR + fleet.pace.round_trip();
+        if let Some(answer) = within(limit, fleet.identify(addr, request.clone())).await {
+            return answer;
+        } else if fleet.connections.is_dormant(addr) {
+            fleet.connections.give_up(addr);
+        }
+    }
+    fleet.identify(addr, request).await
+}
+
 async fn visit(
     route: &Route,
     addr: &str,
@@ -529,7 +563,7 @@ async fn visit(
     lost: bool,
 ) -> Result<Found> {
     let fleet = &route.fleet;
-    let info = match fleet.identify(addr, request).await? {
+    let info = match identify(fleet, addr, request).await? {
         Located::Ours(info) => info,
         Located::Stranger(what) => return Ok(Found::Stranger(what)),
     };

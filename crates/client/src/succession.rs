@@ -20,14 +20,14 @@ pub(crate) struct Vigils(Mutex<HashMap<u64, Joinable>>);
 /// Finds a leader of a later term than the `silent` one's, for as long as that takes.
 pub(crate) async fn successor(route: &Arc<Route>, silent: &Node) -> Result<Node> {
     route.seen.check()?;
-    let (term, addr) = (silent.info.term, silent.addr.clone());
+    let term = silent.info.term;
     let vigil = {
         let mut vigils = route.vigils.0.lock();
         vigils.retain(|_, it| it.join().is_some());
         vigils.get(&term).and_then(Joinable::join).unwrap_or_else(|| {
-            let own = route.clone();
+            let (own, silent) = (route.clone(), silent.clone());
             let (vigil, joinable) =
-                share(route, async move { Search::for_successor(&own, term, addr).run().await });
+                share(route, async move { Search::for_successor(&own, silent).run().await });
             vigils.insert(term, joinable);
             vigil
         })

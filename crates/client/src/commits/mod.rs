@@ -242,7 +242,8 @@ impl Traffic for Commits {
     fn new_batch(route: &Route, node: &Node) -> EncodedBatch {
         // The router paces a heavy group itself, and only it can tell a flood from a fixed number in flight.
         let (fence, waits) = (Some(node.info.fence), true);
-        let head = pb::CommitBatch { header: route.header(), commits: Vec::new(), fence, waits };
+        let head =
+            pb::CommitBatch { header: route.leaders_header(), commits: Vec::new(), fence, waits };
         EncodedBatch { head, commits: Vec::new() }
     }
 

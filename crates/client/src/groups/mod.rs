@@ -144,7 +144,10 @@ impl Client {
             let request = pb::RangesRequest { header: Some(header), sizes };
             let list = rpc(&node).ranges(request).await?.into_inner();
             // So no leader that has yet to see these tenures judges a commit under them.
-            route.seen.saw(list.seq);
+            route.seen.overheard(list.seq);
+            // Of a way, reads rely only on the tenures.
+            let tenures = list.ranges.iter().map(|it| it.tenure).max().unwrap_or(0);
+            route.seen.saw(if may_be_stale { tenures.min(list.seq) } else { list.seq });
             if may_be_stale {
                 route.note_lead(node);
             }

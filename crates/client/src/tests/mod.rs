@@ -8,7 +8,8 @@ use futures_util::future::join_all;
 use tokio::time::{advance, sleep};
 
 use self::model::{Counts, Health, Model};
-use crate::{Client, Commit, Outcome};
+use crate::route::Node;
+use crate::{Client, Commit, Config, Error, Outcome};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -81,6 +82,20 @@ async fn a_silent_leaders_successor_is_heard_of_with_no_seed_asked() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn through_tunnels_it_is_heard_of_as_soon() {
+    let model = Model::start(1, 3).await;
+    let tunnels = join_all((0..3).map(|at| model.tunnel(at))).await;
+    let client = Client::new(tunnels, Config::default()).unwrap();
+    commit(&client, 0).await.unwrap();
+    model.make(0..=0, Health::Silent).await;
+    model.0.lock().leaders[0] = (2, 2);
+    let outcome = commit(&client, 0);
+    sleep(500 * MS).await;
+    assert_eq!(model.counts()[2].streams, 1);
+    outcome.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_client_that_hears_a_follower_well_complains() {
     for (lags, complains) in [(vec![], true), (vec![MS, MS, MS, 250 * MS], false)] {
         let (model, client, leader) = in_use(1).await;
@@ -149,6 +164,55 @@ async fn a_connection_that_was_dropped_while_idle_is_replaced_before_a_ping_coul
     sleep(2 * SECOND).await;
     assert_eq!(model.counts()[1].streams, before.streams + 1);
     outcome.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_is_for_a_call_that_has_no_stream_there() {
+    let model = Model::start(160, 1).await;
+    let client = model.client(&[0]);
+    client.partition(1).shards().await.unwrap();
+    for partition in (2..6).chain([5; 40]) {
+        commit(&client, partition).await.unwrap();
+        sleep(SECOND).await;
+    }
+    model.set(1, |it| it.dropped = it.counts.dials);
+    sleep(10 * MS).await;
+    let outcome = commit(&client, 1);
+    sleep(1500 * MS).await;
+    assert_eq!(model.counts()[1].streams, 1);
+    outcome.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_reader_waits_only_for_what_it_was_shown() {
+    let model = Model::start(1, 3).await;
+    let client = model.client_with(&[0], Config { max_stale: Some(SECOND), ..<_>::default() });
+    let route = client.route();
+    let seqs = || [route.header(), route.leaders_header()].map(|it| it.unwrap().seen_seq);
+    client.shards().await.unwrap();
+    sleep(5 * SECOND).await;
+    assert_eq!(seqs(), [0, 1]);
+    commit(&client, 0).await.unwrap();
+    assert_eq!(seqs(), [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_reader_leaves_the_nearest_copy_once_that_has_refused() {
+    let model = Model::start(1, 3).await;
+    let client = model.client_with(&[1], Config { max_stale: Some(SECOND), ..<_>::default() });
+    [0, 2].into_iter().for_each(|at| model.set(at, |it| it.lags = vec![80 * MS]));
+    let (route, near) = (client.route(), &model.addr(1));
+    let mut refusals = 0;
+    let call = |node: Node| {
+        refusals += usize::from(node.addr == *near);
+        let refusal = (node.addr == *near).then(|| Error::Unavailable("it is cut off".into()));
+        std::future::ready(refusal.map_or(Ok(()), |it| Err(it.into())))
+    };
+    route.retry(route.reader(0), true, call).await.unwrap();
+    assert_eq!(refusals, 1);
+    model.make(0..=0, Health::Dead).await;
+    model.make(2..=2, Health::Dead).await;
+    assert_eq!(route.find(route.reader(0), true).await.unwrap().addr, *near, "it is the last");
 }
 
 #[tokio::test(start_paused = true)]

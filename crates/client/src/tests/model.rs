@@ -48,6 +48,7 @@ pub struct Counts {
 pub struct Member {
     addr: String,
     health: Health,
+    is_walled: bool,
     /// So many of its first connections are silent.
     pub dropped: usize,
     /// How long a commit takes.
@@ -96,8 +97,24 @@ impl Model {
     }
 
     pub fn client(&self, seeds: &[usize]) -> Client {
-        let members = &self.0.lock().members;
-        Client::new(seeds.iter().map(|&at| &members[at].addr), Config::default()).unwrap()
+        self.client_with(seeds, Config::default())
+    }
+
+    pub fn client_with(&self, seeds: &[usize], config: Config) -> Client {
+        Client::new(seeds.iter().map(|&at| self.addr(at)), config).unwrap()
+    }
+
+    pub fn addr(&self, at: usize) -> String {
+        self.0.lock().members[at].addr.clone()
+    }
+
+    /// Gives another address for the member `at`, and its own then refuses.
+    pub async fn tunnel(&self, at: usize) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addr = listener.local_addr().unwrap().to_string();
+        self.set(at, |it| it.is_walled = true);
+        tokio::spawn(self.clone().accept(listener, at));
+        addr
     }
 
     pub fn set(&self, at: usize, change: impl FnOnce(&mut Member)) {
@@ -124,6 +141,10 @@ impl Model {
         for number in 0.. {
             let (socket, model) = (listener.accept().await.unwrap().0, self.clone());
             self.set(at, |it| it.counts.dials += 1);
+            let is_direct = listener.local_addr().unwrap().to_string() == self.addr(at);
+            if is_direct && self.0.lock().members[at].is_walled {
+                continue;
+            }
             socket.set_nodelay(true).unwrap();
             socket.set_zero_linger().unwrap();
             let service = hyper::service::service_fn(move |call| model.clone().answer(call, at));

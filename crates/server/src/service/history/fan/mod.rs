@@ -185,7 +185,9 @@ impl Fan {
     }
 
     async fn vouch(&self) -> Result<(Memory, Seq), Status> {
-        self.service.vouch_for(&self.view, &pb::Header::default()).await
+        // A standby's fan too: each of its feeds shows with its own header that it may be there.
+        let header = pb::Header { max_stale_micros: Some(0), ..<_>::default() };
+        self.service.vouch_for(&self.view, &header).await
     }
 
     fn is_at(&self, head: Seq) -> bool {
