@@ -156,6 +156,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [reading-round-damage](replication/reading-round-damage.md) | Answering reads while a copy is damaged |
 | [growing](replication/growing.md) | From one copy to three while serving, drains that reserve, and the upgrade from 0.1.0 |
 | [standby-region](replication/standby-region.md) | Far learners as the standby region, and where its orders live |
+| [dispensable-standbys](replication/dispensable-standbys.md) | How a lease is renewed without one standby, and why not without all |
 | [takeover](replication/takeover.md) | Short leases that the catalogue vouches for, so that a region is replaced in seconds |
 | [swaps](replication/swaps.md) | How a replacement takes its vote in one step |
 | [peers-version-4](replication/peers-version-4.md) | Why a partition does not mix 0.4.0 with its successor |

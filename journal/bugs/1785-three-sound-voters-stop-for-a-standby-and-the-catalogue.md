@@ -1,6 +1,6 @@
 # 1785. Three sound voters stop for one standby and the catalogue
 
-Status: open
+Status: fixed
 Found by: the tester of the stated limits
 
 **Trigger.** One standby dies, and so do the catalogue's two nodes outside the active region. All three voters and the other two standbys run.
@@ -9,8 +9,10 @@ Found by: the tester of the stated limits
 
 **Cause.** A lease is renewed only by every member, or by the catalogue (`SHORT_LEASE` and `has_lease` in `crates/replication/src/node/lease.rs`).
 
-**Fix** (not tried). One exists for this case. A takeover needs two standbys, so an answer from any two proves that none has begun. Let the voters and two standbys renew the lease. The cost is that `force-recover` from a single standby then needs `--off`. The journal's argument convinces me only where all standbys are silent.
+**Fix.** A lease is renewed without any one standby that the log has recorded as [dispensable](../replication/dispensable-standbys.md). Such a node is not forced to recover alone without `--off`.
 
-**Elsewhere.** With the standby region lost, one more node of the catalogue stops home (2 of 2). Have the catalogue drop dead standbys from the lease.
+**Test.** `one_standby_and_the_catalogue_stop_nothing_also_under_a_later_leader`, and the two after it in `testing/cluster-sim/tests/cluster/takeovers.rs`. The script, `stuck/three-sound-voters-stop-for-a-standby-and-the-catalogue`, holds.
 
-**Test.** `stuck/three-sound-voters-stop-for-a-standby-and-the-catalogue`, which is expected to fail.
+**Not changed.** With `region` the script still stops home: the whole standby region is lost, and then the catalogue. A takeover counts on that stop.
+
+**Cost.** With standbys, a recovery from one node that has no vote needs `--off`.

@@ -1,6 +1,6 @@
 # 1789. A feed with `max_stale` never gets a commit from a standby
 
-Status: open
+Status: fixed
 Found by: the tester of regions
 
 **Trigger.** Plain use, with no fault. A client in the standby region follows a group with `max_stale`.
@@ -9,8 +9,8 @@ Found by: the tester of regions
 
 **Cause.** `vouch` in `crates/server/src/service/history/fan/mod.rs` calls `vouch_for` with an empty header. That calls `streaming`, which admits a standby only if the header has `max_stale`. So the shared read fails for every feed. The client then picks the nearest copy again.
 
-**Fix** (not tried). Have the shared read check `serving`. Each feed already checks `streaming` with its own header, in `pass_on`. Add a test in which a feed's nearest copy is a standby.
+**Fix.** The shared read is admitted on a standby. Each feed is still judged by its own header.
 
-**Elsewhere.** `mirror` and the gateway's `watch` use the same feed.
+**Test.** `a_standby_feeds_a_caller_that_may_be_stale` in `crates/cli/tests/cli/fleet/regions.rs`. The script, `stuck/stale-feed-gets-nothing-from-a-standby`, holds.
 
-**Test.** `stuck/stale-feed-gets-nothing-from-a-standby`, which is expected to fail.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # 1791. One cut-off standby stops a stale client's reads, though five copies are current
 
-Status: open
+Status: fixed
 Found by: the tester of regions
 
 **Trigger.** A client has `max_stale` of an hour. Its nearest copy is a standby, which is cut off from the other nodes. The client commits, and then gets the key.
@@ -9,8 +9,8 @@ Found by: the tester of regions
 
 **Cause.** The standby lacks `seen_seq`, and refuses. The client searches again, but `Want::next` in `crates/client/src/search.rs` leaves `Nearest` as it is. `prefers` looks only at `lag_ms`. So the same standby wins each time.
 
-**Fix** (not tried). Prefer a copy only if its head has reached what the client has seen. After a refusal, pass that copy over.
+**Fix.** The search for the nearest copy puts last any that has refused in this term and the last 10 s, and a standby that lacks what the client was shown and lags by over a second. That covers followers, feeds and calls that need a barrier too. Such a copy is taken after half a second, if no other has answered.
 
-**Elsewhere.** Reads after a conflict, listings, dumps and feeds need a barrier, and search alike.
+**Test.** `a_stale_reader_leaves_the_nearest_copy_once_that_has_refused` in the client, and the one in `laggards.rs`. The script, `stuck/stale-reads-stay-with-a-standby-that-cannot-follow`, holds.
 
-**Test.** `stuck/stale-reads-stay-with-a-standby-that-cannot-follow`, which is expected to fail.
+**Cost.** While every copy that answers has just refused, a search takes half a second.

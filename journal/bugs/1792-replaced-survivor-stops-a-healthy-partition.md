@@ -1,6 +1,6 @@
 # 1792. A replaced survivor that boots stops a healthy partition
 
-Status: open
+Status: partly fixed
 Found by: the tester of the stated limits
 
 **Trigger.** A node is forced on while the catalogue is down, and dies with no caller's commit saved since. The catalogue returns. A second node is forced on, and the first is replaced. All is healthy. Then the first boots.
@@ -9,8 +9,11 @@ Found by: the tester of the stated limits
 
 **Cause.** By the design in `journal/control/sides.md`. The members stop on the survivor's lineage alone.
 
-**Fix** (not tried). One exists for this case. Let the restarted survivor's hello say that it has saved nothing in its era, and end that side. Or let the catalogue's list decide. The proof convinces me only where both sides have commits and there is no catalogue.
+**Fix.** As a survivor starts, it asks for others' maps before it shows its own. If a side that answers has replaced it, and its own log shows that its recovery still waited for a second copy, it exits as a replaced node. It has saved no caller's commit, and has told nobody, so that is as if it had stayed off. See [the decision](../control/sides.md#a-survivor-that-has-saved-nothing).
 
-**Elsewhere.** The only way out ends every client and feed.
+**Test.** `a_replaced_survivor_whose_recovery_saved_nothing_exits_and_stops_nobody` in `crates/cli/tests/cli/fleet/membership.rs`. The script holds.
 
-**Test.** `stuck/replaced-survivor-stops-a-healthy-partition`, which is expected to fail.
+**Cost.** A survivor's start takes up to a second longer while one of its members is silent.
+
+**What is left.** One that was suspended or cut off, or that reaches nobody as it starts, still stops both sides. So does one that was forced on with `--one-copy`, which may have commits.
+`stuck/replaced-survivor-stops-a-healthy-partition paused` is expected to fail.

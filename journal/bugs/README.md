@@ -457,7 +457,7 @@ so a bug that touches two areas stands under only one.
 - [1876](1876-refused-commit-applies-once-its-sender-has-a-limited-certificate.md) A refused commit applied once its sender had a limited certificate
 - [1949](1949-keyed-commits-stall-for-good-after-a-quiet-spell-under-tls.md) With TLS, keyed commits failed for good after a quiet half minute
 
-## Forced recoveries and old disks (102)
+## Forced recoveries and old disks (103)
 
 - [10](010-two-recreates-at-once.md) Two `--recreate`s at once both succeeded
 - [29](029-second-recreate-starts-empty.md) A second `--recreate` started a partition empty
@@ -560,6 +560,7 @@ so a bug that touches two areas stands under only one.
 - [1792](1792-replaced-survivor-stops-a-healthy-partition.md) A replaced survivor that boots stops a healthy partition
 - [1813](1813-helm-rollback-removes-a-partitions-pods.md) `helm rollback` after a growth deleted all three pods of the new partition
 - [1814](1814-replace-drops-a-standby-before-the-new-one-has-a-copy.md) `cluster replace` dropped a healthy standby before the new one had anything
+- [1921](1921-recovery-just-after-a-death-fails.md) A forced recovery just after the others' death failed after 10 s
 - [1939](1939-script-calls-a-node-before-it-listens.md) A script calls a node before it listens
 
 ## Dumps and loads (48)
@@ -955,7 +956,7 @@ so a bug that touches two areas stands under only one.
 - [1808](1808-mended-install-never-creates-its-pool.md) A first install that `helm upgrade` mends never creates its pool
 - [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
 
-## The cluster's control (103)
+## The cluster's control (104)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
 - [28](028-reversed-replace-says-done.md) `cluster replace NEW OLD` exited 0
@@ -1058,10 +1059,11 @@ so a bug that touches two areas stands under only one.
 - [1893](1893-link-failure-drops-the-standbys-that-are-being-replaced.md) A failure of the link dropped healthy standbys that were being replaced
 - [1895](1895-old-lone-disk-serves-beside-a-catalogue-that-is-up.md) An old lone disk served beside a catalogue that was up, if it was not the first partition's
 - [1899](1899-catalogue-leader-behind-a-closed-port-never-gives-way.md) The catalogue's leader kept its lead behind a closed port
+- [1922](1922-status-blames-a-sound-disk-for-a-lease.md) `cluster status` blamed a sound disk when a lease had ended
 - [1930](1930-old-lone-disk-of-a-grown-partition-serves-beside-a-catalogue.md) A lone disk from before `add-catalogue` serves old data and saves a commit that is lost, beside a catalogue that is up, if its partition has since grown
 - [1945](1945-catalogues-leader-gives-way-for-being-slow.md) The catalogue's leader gave way to complaints, though it could be reached
 
-## Replication (61)
+## Replication (63)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
 - [48](048-full-disks-lose-the-leader.md) Three copies on full disks lost their leader for good
@@ -1124,6 +1126,8 @@ so a bug that touches two areas stands under only one.
 - [1946](1946-lanes-are-not-listed-beside-a-damaged-leader.md) A group's lanes could not be listed while its leader had a damaged table
 - [1947](1947-one-machines-processes-keep-a-lost-leader.md) A leader that most callers had lost kept its place for one machine's processes
 - [1948](1948-leader-that-falls-sick-after-a-follower-keeps-its-place.md) After a follower's slow spell, a light partition's sick leader kept its place
+- [1960](1960-failover-through-tunnels-takes-a-second.md) Through tunnels, a failover from a paused leader took a second
+- [1961](1961-old-followers-complaint-counts-as-one-caller.md) A complaint through a follower of 0.6.0 counted as one caller
 
 ## Memory and overload (23)
 

@@ -42,6 +42,19 @@ With those cures 2,000 seeds pass. Without the roll call, or if the higher era s
 
 The older scripts found two wrong guesses. I removed the rule that passes over a lost node which has returned to a running recovery, and an ordinary second recovery then needed `--keep`. And a recovery that had waited out the leases was disputed by the nodes that it had fenced.
 
+## A survivor that has saved nothing
+
+A replaced survivor that booted stopped a healthy partition, even if it had never taken a commit (`bugs/1792`).
+
+| Option | Verdict |
+|---|---|
+| The catalogue's list decides | Unsafe. The survivor may have been forced on last, while the listed side and the catalogue were down, and have the latest commits |
+| Its side travels with a mark that it is empty, and gives way | Unsafe. The mark may be out of date, so a side that has heard of it would read without its commits, where it now stops |
+| **It asks before it speaks, and stays off** | Chosen. Nobody is told anything, so no rule of the sides changes |
+
+It gives way only if the other side knew every history before its recovery, since an earlier recovery of its own may have commits. And a member of that side must answer, so that a survivor still starts if that side is lost.
+A survivor that is running has no such moment before it speaks, and still stops both sides.
+
 ## Cost
 
 - Where the clocks were right, 0.5.0 let one side go on unaided. Now an old survivor that boots stops the partition until one command, which starts a new epoch.

@@ -343,3 +343,5 @@ For bugs 1956 and 1967, and not yet read by anyone else:
 - `an_overwritten_equal_value_gets_the_dumps_timer` now also gives its dump's timers the ids of another history. The assertion that it had lost is back, in `an_overwritten_key_keeps_the_very_timer_that_was_dumped_with_it`.
 - `each_of_several_restores_leaves_the_keys_that_its_moment_had` ends with six records of loads, where it had one note.
 - `a_late_replay_after_its_groups_restore_sends_no_letter_again` is stricter, with a second restore before the replay.
+
+`the_lease_is_short_only_while_there_are_standbys` asserted that one standby and the catalogue stop a partition, which was bug 1785. It now asserts the same times of two standbys, and the stop for one voter. `a_region_that_could_not_take_over_is_refused` requires the first switch to refuse. Nobody else has read these.

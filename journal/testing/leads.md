@@ -307,8 +307,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1918 | the callers' fixes | `dump --dir` says "no node runs here" while a node that doubts its disk runs there. |
 | 1919 | the callers' fixes | 100,000 guarded deletes over 990 lanes count as 399,999 parts, where the manual suggests 200,990. |
 | 1920 | the fixes of retries and holds | 16 held groups each deleted a range of 28 MB at once. The node took 189 MiB against a bound of 160, and another group's commit waited 4.9 s. See 1825. |
-| 1921 | the regions' fixes | `force-recover` on a follower, at once after the others' death, fails after 10 s, and works when it is run again. Five times, once on 0.6.0. |
-| 1922 | the regions' fixes | `cluster status` said of a leader whose lease had ended that it takes too long to save. Its disk was sound. |
 | 1923 | the regions' fixes | At level 5 an upgraded leader takes a `delete_range` under a hold, and one of 0.6.0 refuses it. The values were preserved. |
 | 1924 | the regions' fixes | `cluster restore --dry-run` with no topology prints the saved zones, and the real run takes the nodes' own. |
 | 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
@@ -318,8 +316,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1957 | [many machines](../clients/crowds-on-many-machines.md#what-stands-in-the-way) | With no injected fault, leaders on crowded virtual machines gave way 409 times in 330 s. In 17 of those the host had withheld under a fifth |
 | 1958 | the same | After a zone is killed, each light client sends about 500 packets. Commits on a starved machine then waited 6 s |
 | 1959 | the same | After that, ten leaders on one starved machine lost their leases beside a catalogue with no leader, and commits waited 13 s |
-| 1960 | the tester of the network path | Through tunnels, a failover from a paused leader took 1.1 s, against 0.27 before the client's waits followed its round trips |
-| 1961 | the same | By reading, a follower of 0.6.0 always reports one complainant, so a leader that its callers have lost may stay during an upgrade |
 | 1962 | the tester of the fixes | A node wrote two tables of a shard 8 to 20 s after its last commit, probably for a late flush. By reading, reads may also starve while commits keep catching up on a slow disk |
 | 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
 | 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |

@@ -58,7 +58,7 @@ pub use node::lease::LEASE_WAIT;
 pub use node::milestone::{Milestone, how_to_leave_old_disks};
 pub use probes::{Cores, PACKETS_SPELL, Packets};
 pub use process::{HomeZone, Process};
-pub use promise::{CLUSTER_NAME_BYTES, is_left_behind};
+pub use promise::{CLUSTER_NAME_BYTES, is_left_behind, promised_era};
 pub use reads::Freshness;
 pub use replica::Replica;
 pub use sides::Sides;

@@ -178,8 +178,10 @@ impl Membership {
 
     pub fn encode(&self) -> Bytes {
         let bytes = postcard::to_extend(self, note::begin_with(self.levels));
-        let append = |bytes, head| postcard::to_extend(head, bytes);
-        let bytes = bytes.and_then(|it| self.taken_over_at.iter().try_fold(it, append));
+        let tail = Some((self.taken_over_at, BTreeSet::from_iter(self.dispensable())));
+        let tail = tail.filter(|it| *it != Default::default());
+        let append = |bytes, tail| postcard::to_extend(tail, bytes);
+        let bytes = bytes.and_then(|it| tail.iter().try_fold(it, append));
         note::join(self.epoch, bytes.expect("a membership always serializes"))
     }
 
@@ -188,7 +190,10 @@ impl Membership {
         let membership = match note::split_levels(rest) {
             Some((levels, rest)) => {
                 let (most, rest) = postcard::take_from_bytes(rest).ok()?;
-                Self { epoch, levels, taken_over_at: postcard::from_bytes(rest).ok(), ..most }
+                let (taken_over_at, dispensable) = postcard::from_bytes(rest).unwrap_or_default();
+                let mut membership = Self { epoch, levels, taken_over_at, ..most };
+                membership.set_dispensable(dispensable);
+                membership
             }
             None => Self { epoch, ..legacy::decode(rest)? },
         };
@@ -281,6 +286,7 @@ impl Membership {
         self.seats.retain(|seat| seat.id() != gone);
         self.standbys.iter_mut().for_each(|it| _ = it.nodes.remove(&gone));
         self.removed.insert(gone);
+        self.set_dispensable(BTreeSet::new());
         self.guards.awaits_listing = self.guards.leased;
     }
 
@@ -320,13 +326,15 @@ impl Membership {
 
     /// With only `survivors` voting, from `position` on and with no joint step.
     pub fn forced(&self, survivors: &BTreeSet<NodeId>, position: Position) -> Self {
-        self.with(|seat| {
+        let mut next = self.with(|seat| {
             let stays = survivors.contains(&seat.id());
             if seat.votes() && !stays {
                 seat.demoted_at = position;
             }
             (seat.voter, seat.was_voter) = (stays, stays);
-        })
+        });
+        next.set_dispensable(BTreeSet::new());
+        next
     }
 
     /// The first step of a swap, if a replacement and all three voters keep pace.

@@ -123,9 +123,9 @@ pub(crate) enum Body {
     },
     /// A caller has told this follower that it cannot reach the leader.
     Complaint {
-        /// So many more have lately. This is [encoded last](Message::encode).
+        /// So many have lately, unless it runs release 0.6.0. This is [encoded last](Message::encode).
         #[serde(skip)]
-        others: u32,
+        callers: Option<u32>,
     },
 }
 
@@ -311,7 +311,7 @@ impl Body {
                 return Some(speaks);
             }
             Body::Ask { is_own, .. } => *is_own = postcard::from_bytes(bytes).ok()?,
-            Body::Complaint { others } => *others = postcard::from_bytes(bytes).ok()?,
+            Body::Complaint { callers } => *callers = postcard::from_bytes(bytes).ok()?,
             _ => {}
         }
         None
@@ -355,7 +355,7 @@ impl Message {
                     postcard::to_extend(&(level, hello.has_a_bad_disk, &hello.sides), head)
                 }
                 (_, Body::Ask { is_own, .. }) => postcard::to_extend(is_own, head),
-                (_, Body::Complaint { others }) => postcard::to_extend(others, head),
+                (_, Body::Complaint { callers }) => postcard::to_extend(callers, head),
                 _ => Ok(head),
             })
             .expect("messages always serialize");
@@ -392,10 +392,10 @@ mod tests {
     #[test]
     fn what_is_encoded_last_may_be_missing() {
         let (ask, complaint) =
-            (Body::Ask { ticket: 7, is_own: true }, Body::Complaint { others: 9 });
+            (Body::Ask { ticket: 7, is_own: true }, Body::Complaint { callers: Some(9) });
         assert!(matches!(passed(&ask, 0), Body::Ask { ticket: 7, is_own: true }));
         assert!(matches!(passed(&ask, 1), Body::Ask { ticket: 7, is_own: false }));
-        assert!(matches!(passed(&complaint, 0), Body::Complaint { others: 9 }));
-        assert!(matches!(passed(&complaint, 1), Body::Complaint { others: 0 }));
+        assert!(matches!(passed(&complaint, 0), Body::Complaint { callers: Some(9) }));
+        assert!(matches!(passed(&complaint, 2), Body::Complaint { callers: None }));
     }
 }

@@ -84,11 +84,20 @@ fn latest(bytes: &[u8]) -> Option<(usize, (Owner, Pledge))> {
     slots.max_by_key(|(_, (_, pledge))| *pledge)
 }
 
-/// Whether the node of this directory has heard of a forced recovery that its log lacks. It only reads.
-pub fn is_left_behind(env: &Env) -> Result<bool> {
+fn read_pledge(env: &Env) -> Result<Pledge> {
     let file = Files::new(env.disk.clone(), 1).try_open(Name::Replica, Mode::Read)?;
     let bytes = file.map(|file| file.read_all()).transpose()?.unwrap_or_default();
-    Ok(latest(&bytes).is_some_and(|(_, (_, pledge))| era(pledge.term) > pledge.era))
+    Ok(latest(&bytes).map(|(_, (_, pledge))| pledge).unwrap_or_default())
+}
+
+/// Whether the node of this directory has heard of a forced recovery that its log lacks. It only reads.
+pub fn is_left_behind(env: &Env) -> Result<bool> {
+    read_pledge(env).map(|pledge| era(pledge.term) > pledge.era)
+}
+
+/// The latest era that the node of this directory has entered. It only reads.
+pub fn promised_era(env: &Env) -> Result<u64> {
+    read_pledge(env).map(|pledge| era(pledge.term))
 }
 
 impl Claim {

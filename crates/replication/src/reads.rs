@@ -146,6 +146,11 @@ impl Reads {
         node.now >= self.served_through + 2 * patience(node)
     }
 
+    /// Whether the leader has answered, and this node has yet to save that much.
+    pub fn await_saving(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
     /// The ticket of an ask that must go to `leader` now, if a read needs one. A standby always does:
     /// two more heartbeats would double the age of its freshness.
     pub fn ask_if_due(&mut self, node: &Node, leader: NodeId) -> Option<u64> {

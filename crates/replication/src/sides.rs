@@ -112,6 +112,28 @@ impl Sides {
         Some(self.0.get(&era)?.lineage.as_ref()?.survivor)
     }
 
+    /// Whether any of them has replaced the node `id`.
+    pub fn have_removed(&self, id: NodeId) -> bool {
+        self.0.values().any(|side| side.removed.contains(&id))
+    }
+
+    /// Whether these are one side that has replaced the survivor of `era`, and has not heard of that
+    /// recovery, but of every history before it. Nothing else stands among the sides that are `known`.
+    pub(crate) fn have_passed_over(&self, era: u64, known: &Self) -> bool {
+        let mut all = known.clone();
+        all.merge(self.clone());
+        let [other] = Vec::from_iter(self.0.values())[..] else { return false };
+        let Some(own) = all.0.get(&era).and_then(|side| side.lineage.as_ref()) else {
+            return false;
+        };
+        let is_named = |era| other.lineage.as_ref().is_some_and(|it| it.ended.contains_key(era));
+        other.era != era
+            && all.0.len() == 2
+            && all.has(other.era)
+            && other.removed.contains(&own.survivor)
+            && own.ended.keys().all(|earlier| *earlier == other.era || is_named(earlier))
+    }
+
     pub(crate) fn latest_era(&self) -> u64 {
         self.0.keys().last().copied().unwrap_or(0)
     }
@@ -215,6 +237,21 @@ mod tests {
         assert_eq!(standing(&[&forced(20, 4, &[&a]), &went_on]), [0, 20]);
         assert_eq!(standing(&[&a, &went_on, &forced(20, 1, &[&a, &went_on])]), [20]);
         assert_eq!(standing(&[&a, &went_on, &forced(20, 2, &[&went_on, &a])]), [20]);
+    }
+
+    #[test]
+    fn a_side_has_passed_a_recovery_over_only_if_it_knew_all_before_that_and_replaced_its_survivor()
+    {
+        let (a, went_on) = (forced(9, 1, &[&first(&[])]), first(&[1]));
+        let b = Side { removed: [1].into(), ..forced(5, 2, &[&first(&[])]) };
+        let passes = |theirs: &[&Side], own: &Side| {
+            merged(theirs.iter().copied()).have_passed_over(own.era, &merged([own]))
+        };
+        assert!(passes(&[&b], &a) && passes(&[&went_on], &a));
+        assert!(!passes(&[&forced(5, 2, &[&first(&[])])], &a), "it is still a member there");
+        assert!(!passes(&[&b, &a], &a), "they have stopped already");
+        assert!(!passes(&[&went_on], &a.clone().fenced()), "that side cannot go on");
+        assert!(!passes(&[&b], &forced(20, 1, &[&a])), "its first recovery may have commits");
     }
 
     #[test]

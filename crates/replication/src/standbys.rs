@@ -36,9 +36,31 @@ pub(crate) struct Standbys {
     pub regions: Regions,
     /// The members in the standby region.
     pub nodes: BTreeSet<NodeId>,
+    /// Those of them that know that they only stand by, and know of every removal. None can be forced
+    /// to recover alone, so a [lease](crate::node::lease) is renewed without any one. They are encoded
+    /// after the rest of the membership, where release 0.6.0 does not look.
+    #[serde(skip)]
+    pub dispensable: BTreeSet<NodeId>,
+}
+
+impl Standbys {
+    fn new(regions: Regions, nodes: BTreeSet<NodeId>) -> Self {
+        Self { regions, nodes, dispensable: BTreeSet::new() }
+    }
 }
 
 impl Membership {
+    /// See [`Standbys::dispensable`].
+    pub fn dispensable(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.standbys.iter().flat_map(|it| &it.dispensable).copied()
+    }
+
+    pub fn set_dispensable(&mut self, ids: BTreeSet<NodeId>) {
+        if let Some(standbys) = &mut self.standbys {
+            standbys.dispensable = ids;
+        }
+    }
+
     /// Whether `id` is in the standby region.
     pub fn is_standby(&self, id: NodeId) -> bool {
         self.standbys.as_ref().is_some_and(|it| it.nodes.contains(&id))
@@ -83,7 +105,7 @@ impl Membership {
             Err("a partition takes three standbys, none of which has been a member".into())
         } else {
             let nodes = new.iter().map(|member| member.id).collect();
-            let standbys = Some(Standbys { regions: order.clone(), nodes });
+            let standbys = Some(Standbys::new(order.clone(), nodes));
             // An earlier leader may have begun to take long leases, under an entry that was lost.
             Ok(Self { standbys, short_leases: false, ..next })
         }
@@ -91,7 +113,7 @@ impl Membership {
 
     /// The next step that `order` calls for, if one can be taken.
     pub fn obeying(&self, order: &Regions, health: impl Fn(NodeId) -> Health) -> Option<Self> {
-        let Standbys { regions: own, nodes } = self.standbys.as_ref()?;
+        let Standbys { regions: own, nodes, .. } = self.standbys.as_ref()?;
         if order.serial < own.serial || self.is_joint() {
             None
         } else if own.standby.as_ref() == Some(&order.active) {
@@ -116,13 +138,10 @@ impl Membership {
     }
 
     fn turned_over(&self, serial: u64) -> Self {
-        let standbys = self.standbys.clone().map(|Standbys { regions, nodes }| Standbys {
-            regions: Regions {
-                serial,
-                active: regions.standby.expect("it has standbys"),
-                standby: Some(regions.active),
-            },
-            nodes: self.seats.iter().map(Seat::id).filter(|id| !nodes.contains(id)).collect(),
+        let standbys = self.standbys.clone().map(|Standbys { regions, nodes, .. }| {
+            let (active, standby) = (regions.standby.expect("it has standbys"), regions.active);
+            let nodes = self.seats.iter().map(Seat::id).filter(|id| !nodes.contains(id)).collect();
+            Standbys::new(Regions { serial, active, standby: Some(standby) }, nodes)
         });
         Self { standbys, ..self.clone() }
     }

@@ -141,10 +141,12 @@ impl Standing<'_> {
             Some(
                 "its followers answer, but take no entries: check their disks, and the network's MTU",
             )
-        } else if self.reads.are_overdue(self.node) {
+        } else if !self.reads.are_overdue(self.node) {
+            None
+        } else if self.reads.await_saving() {
             Some("it takes too long to save what its partition has committed, so its reads fail")
         } else {
-            None
+            Some("no leader confirms its reads, so they fail: see what its leader waits for")
         }
     }
 

@@ -3,6 +3,7 @@
 //! Neither is judged by the voters in the log, so each brings a [`Charter`] that names its own.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Ballot;
 use crate::inquiry::Inquiry;
@@ -54,11 +55,13 @@ pub(crate) fn founding(node: &Node, members: &[Member]) -> Result<Charter, Refus
     Ok(Charter { membership, term: node.raft.term, relieved: None })
 }
 
-/// The charter of a recovery by the nodes that answer, once they have had the time to.
+/// The charter of a recovery by the nodes that have answered since it was `asked` for, once they have
+/// had the time to.
 pub(crate) fn forced(
     node: &Node,
     inquiry: &Inquiry,
     plan: Plan,
+    asked: Duration,
 ) -> Result<Option<Charter>, Refusal> {
     let Plan { guards, keeps_its_side, takes_over } = plan;
     if node.is_removed_by_its_side() || node.members.is_empty() {
@@ -110,15 +113,37 @@ pub(crate) fn forced(
     // A node with entries that this log lacks would vote, and never take an entry. So might a stand-in.
     let mut seats = Vec::from_iter(node.members.seats.iter().map(Seat::id));
     seats.retain(|&id| !takes_over || !ordered.is_standby(id));
+    if guards.awaits_leases && may_be_dispensable(node, inquiry) {
+        // The echoes of a node that was removed are missed by nobody.
+        seats.retain(|&id| inquiry.list().is_none_or(|list| !list.has_removed(id)));
+    }
     seats.sort_by_key(|&id| node.members.is_standby(id));
     let members = seats.into_iter().filter_map(|id| node.reachable(id));
     let members = members.filter(|it| it.report.store.id == node.store.info().id);
     let others = members.filter(|it| !node.lacks(it.report.last)).map(|it| it.member.id);
     let survivors: BTreeSet<NodeId> = [node.me()].into_iter().chain(others).take(VOTERS).collect();
+    // The election needs every survivor, and one may have died just now.
+    if survivors
+        .iter()
+        .filter(|&&id| id != node.me())
+        .filter_map(|&id| node.reachable(id))
+        .any(|peer| peer.heard < Some(asked))
+    {
+        return Ok(None);
+    }
     if takes_over && survivors.len() < ENOUGH_STANDBYS {
         return Err(Refusal::Invalid("no other node of its region can go on with it".into()));
     }
-    Ok(Some(recovery(node, inquiry, &survivors, plan)))
+    recovery(node, inquiry, &survivors, plan).map(Some)
+}
+
+/// Whether a leader may renew its lease without this node. This log may be from before a switch.
+fn may_be_dispensable(node: &Node, inquiry: &Inquiry) -> bool {
+    let may_have_standbys = node.members.standbys.is_some()
+        || node.config.process.regions().standby.is_some()
+        || inquiry.are_leases_short();
+    let may_vote = inquiry.list().is_some_and(|list| list.names(node.me()));
+    may_have_standbys && (!may_vote || node.members.only_stands_by(node.me()))
 }
 
 /// The membership that a recovery starts from. In a takeover, its standbys are those who must go.
@@ -138,10 +163,14 @@ fn check_leases(node: &Node, inquiry: &Inquiry) -> Result<(), Refusal> {
         Some(_) if !node.members.guards.leased => "they may run a release with no leases".into(),
         Some(_) => return Ok(()),
     };
-    Err(Refusal::Unsafe(format!(
+    Err(unfenced(&why))
+}
+
+fn unfenced(why: &str) -> Refusal {
+    Refusal::Unsafe(format!(
         "nothing would stop the missing nodes if they are only cut off, since {why}. Turn them \
          off, and name each with --off"
-    )))
+    ))
 }
 
 /// A recovery's charter anew, if some of its survivors cannot write.
@@ -153,14 +182,24 @@ pub(crate) fn without_unwritten(
     inquiry: &Inquiry,
     ballot: &Ballot,
     plan: Plan,
-) -> Option<Charter> {
+) -> Option<Result<Charter, Refusal>> {
     let voters = node.members.charter()?.membership.voters();
     let (dropped, survivors): (BTreeSet<_>, _) =
         voters.partition(|&id| ballot.has_an_unwritten_vote_of(node, id));
     (!dropped.is_empty()).then(|| recovery(node, inquiry, &survivors, plan))
 }
 
-fn recovery(node: &Node, inquiry: &Inquiry, survivors: &BTreeSet<NodeId>, plan: Plan) -> Charter {
+fn recovery(
+    node: &Node,
+    inquiry: &Inquiry,
+    survivors: &BTreeSet<NodeId>,
+    plan: Plan,
+) -> Result<Charter, Refusal> {
+    if plan.guards.awaits_leases && survivors.len() == 1 && may_be_dispensable(node, inquiry) {
+        return Err(unfenced(
+            "they may go on without one standby, and no second member can go on with this node",
+        ));
+    }
     tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
     // The catalogue may know of a recovery that no survivor does, and takes no list from before it.
     let (epoch, first, lineage) = node.draw_recovery(inquiry.list().map_or(0, VoterList::term));
@@ -177,7 +216,7 @@ fn recovery(node: &Node, inquiry: &Inquiry, survivors: &BTreeSet<NodeId>, plan: 
     let forced = Membership { taken_over_at: is_apart.then(|| node.saved_head()), ..forced };
     let membership =
         Membership { epoch, guards, lineage, relief: Relief::Barred, witness: None, ..forced };
-    Charter { membership, term: first.term - 1, relieved: None }
+    Ok(Charter { membership, term: first.term - 1, relieved: None })
 }
 
 /// The membership, with this node in it. A replacement's log may end before the entry that says

@@ -270,7 +270,7 @@ impl Follower {
         if complained.is_none_or(|at| node.now >= at + node.heartbeat()) {
             *complained = Some(node.now);
             complainants.retain(|_, at| node.now < *at + COMPLAINT_LASTS);
-            node.send(leader, Body::Complaint { others: complainants.len() as u32 - 1 });
+            node.send(leader, Body::Complaint { callers: Some(complainants.len() as u32) });
         }
     }
 

@@ -29,7 +29,7 @@ use self::handover::{Handover, LAST_ANSWERS};
 use self::roll_call::RollCall;
 use self::rounds::Rounds;
 use crate::inquiry::Inquiry;
-use crate::membership::{Guards, Membership, Witness};
+use crate::membership::{Guards, Membership, Seat, Witness};
 use crate::message::Body;
 use crate::node::Node;
 use crate::node::milestone::Milestone;
@@ -59,6 +59,8 @@ pub(crate) struct Leader {
     leases_end: Option<Duration>,
     /// By then those from before the partition had standbys are.
     long_leases_end: Option<Duration>,
+    /// The serial of the list that the catalogue has, and the first round since it said so.
+    listed: Option<(u64, u64)>,
     is_one_copy_enough: bool,
     /// Rises with each batch of commits, and each round of callers' reads.
     uses: u64,
@@ -89,6 +91,7 @@ impl Leader {
             renewal: (1, node.now),
             leases_end: None,
             long_leases_end: None,
+            listed: None,
             is_one_copy_enough: false,
             uses: 0,
         }
@@ -327,6 +330,28 @@ impl Leader {
         node.members.short_leases || self.long_leases_end.is_some_and(|end| node.now >= end)
     }
 
+    /// The membership with more [dispensable](crate::standbys::Standbys::dispensable) standbys, if any
+    /// are due. A start of one has this membership, or reads a list that does not name it.
+    fn with_dispensable(&mut self, node: &Node, inquiry: &Inquiry) -> Option<Membership> {
+        let members = &*node.members;
+        let is_open = members.standbys.is_some()
+            && !(members.levels.may_have_old_peers() || members.is_joint())
+            && inquiry.are_removals_listed(node);
+        let list = inquiry.list().filter(|_| is_open)?;
+        self.listed.take_if(|(serial, _)| *serial != list.serial);
+        let (_, round) = *self.listed.get_or_insert((list.serial, self.rounds.next(false)));
+        let is_due = |&id: &NodeId| {
+            members.only_stands_by(id)
+                && members.dispensable().all(|it| it != id)
+                && !list.names(id)
+                && self.followers.knows_members(node, id, round)
+        };
+        let new = members.standby_seats().map(Seat::id).find(is_due)?;
+        let mut next = members.clone();
+        next.set_dispensable(members.dispensable().chain([new]).collect());
+        Some(next)
+    }
+
     fn change_members(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
         if !self.can_change_members(node) {
             return;
@@ -359,7 +384,8 @@ impl Leader {
             Next::Nothing => {
                 let relief = node.members.next_relief(is_up);
                 let is_news = relief != node.members.relief && !node.members.is_joint();
-                is_news.then(|| Membership { relief, ..node.members.clone() })
+                let news = is_news.then(|| Membership { relief, ..node.members.clone() });
+                news.or_else(|| self.with_dispensable(node, inquiry))
             }
             Next::Handover => {
                 if let Some(heir) = self.followers.heir(node) {

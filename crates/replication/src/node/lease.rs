@@ -4,6 +4,9 @@
 //! that this node is off. A recovery first ends both ways to get one: its survivor echoes no earlier
 //! term, and the catalogue takes no earlier list. It then waits for longer than a lease lasts.
 //!
+//! A leader may leave out the echoes of one standby, which it has first made sure cannot be forced to
+//! recover alone. Such a recovery needs a second member, and the two leave no way to renew.
+//!
 //! That is true of the partition and not of one node, so peers pass it on. Each gives it as a time on
 //! the receiver's own clock, counted from a reading that it got earlier, so no delay can lengthen it.
 //!

@@ -84,8 +84,7 @@ impl Replica {
             Body::Probed { due, findings } => {
                 examination.receive(node, probes, from, (due, findings))
             }
-            Body::Complaint { others } => {
-                let callers = others.saturating_add(1);
+            Body::Complaint { callers } => {
                 examination.hear_complaint(Complaint { follower: from, callers, at: node.now })
             }
             body => leader.receive(node, reads, from, body),

@@ -28,6 +28,7 @@ use crate::probes::Probes;
 use crate::promise::{Claim, Promise};
 use crate::reads::{Ask, Freshness, Reads};
 use crate::requests::Requests;
+use crate::sides::Sides;
 use crate::standing::Standing;
 use crate::{
     Config, Cores, Input, Internal, NodeId, Output, Packets, Reply, Status, fetchers, log,
@@ -118,6 +119,17 @@ impl Replica {
     /// must then be shown to nobody.
     pub fn is_stand_in(&self) -> bool {
         self.node.damage.stand_in.is_some()
+    }
+
+    /// Whether this node is the survivor of a recovery that has saved no caller's commit, and `theirs`
+    /// have gone on without it. It must then stay off, or stop them for nothing.
+    pub fn may_give_way_to(&self, theirs: &Sides) -> bool {
+        let (node, known) = (&self.node, self.node.config.process.sides());
+        let own = node.side().era;
+        node.members.guards.awaits_copy
+            && node.members.voters().eq([node.me()])
+            && known.survivor_of(own) == Some(node.me())
+            && theirs.have_passed_over(own, &known)
     }
 
     /// How current that store is, from now on.

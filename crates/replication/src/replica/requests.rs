@@ -160,7 +160,7 @@ impl Replica {
             if let Some(charter) =
                 charter::without_unwritten(node, inquiry, self.election.ballot(), plan)
             {
-                self.adopt_charter(charter);
+                self.adopt_charter(charter?);
             }
             return done_if(self.standing().is_serving());
         } else if let Some(leader) = self.standing().leading_member()
@@ -172,7 +172,7 @@ impl Replica {
             return Err(Refusal::Invalid(format!(
                 "nothing to force: {leader} leads the partition"
             )));
-        } else if let Some(charter) = charter::forced(node, inquiry, plan)? {
+        } else if let Some(charter) = charter::forced(node, inquiry, plan, errand.asked)? {
             self.adopt_charter(charter);
             errand.begun = true;
         }

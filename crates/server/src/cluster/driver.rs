@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use shardroot_replication::life::Exit;
 use shardroot_replication::{
-    Config, Input, MESSAGE_BYTES, Member, Message, Output, PACKETS_SPELL, Question, Refusal,
-    Replica, Reply, Request, Role, Status, Traffic,
+    Config, Input, MESSAGE_BYTES, Member, Message, Output, PACKETS_SPELL, Process, Question,
+    Refusal, Replica, Reply, Request, Role, Status, Traffic,
 };
 use shardroot_store::{Options, Result, Store};
 use shardroot_wire::pb::{self, Seat};
@@ -101,22 +101,31 @@ impl Inbox {
     }
 }
 
+/// What the replica in `seat` is opened with.
+pub fn configure(
+    shared: &Shared,
+    seat: &Seat,
+    map: &pb::ClusterMap,
+    process: Process,
+) -> (Options, Config) {
+    let cluster = seat.cluster.clone().unwrap_or_default().name;
+    // Only a founder's seat has its zone.
+    let zone = map::host(map, seat).map_or(&seat.zone, |host| &host.zone).clone();
+    let me = Member { id: seat.id, address: seat.addr.clone(), zone };
+    let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
+    let (partition, message_bytes) = (seat.partition, MESSAGE_BYTES);
+    let options = Options { identity: seat.store.map(seat::info), ..shared.options.clone() };
+    (options, Config { cluster, partition, me, process, timing, replay_rate, message_bytes })
+}
+
 impl Driver {
     /// Opens the store, unless the node has just served it alone and it is `enrolled`.
     pub async fn open(shared: &Arc<Shared>, seat: &Seat, enrolled: Option<Store>) -> Result<Self> {
-        let cluster = seat.cluster.clone().unwrap_or_default().name;
-        // Only a founder's seat has its zone.
         let map = shared.load_map().await;
-        let zone = map::host(&map, seat).map_or(&seat.zone, |host| &host.zone).clone();
         shared.brief_replica();
-        let me = Member { id: seat.id, address: seat.addr.clone(), zone };
-        let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
-        let (partition, process, message_bytes) =
-            (seat.partition, shared.process.clone(), MESSAGE_BYTES);
-        let config = Config { cluster, partition, me, process, timing, replay_rate, message_bytes };
+        let (options, config) = configure(shared, seat, &map, shared.process.clone());
         let (sender, events) = mpsc::unbounded_channel();
         let inbox = Inbox(sender, Rides::default());
-        let options = Options { identity: seat.store.map(seat::info), ..shared.options.clone() };
         let env = shared.env.clone();
         let poster = inbox.clone();
         let post = move |input| poster.post(input);

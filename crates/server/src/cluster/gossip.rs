@@ -26,17 +26,14 @@ use super::{Shared, blocking, catalogue, lone, map, seat};
 const PERIOD: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many nodes one that returns asks for news at a time, and how long it waits for them.
-const WITNESSES: usize = 3;
+pub const WITNESSES: usize = 3;
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fetches the news that a node missed, before it serves: it may have been superseded meanwhile.
 /// Only other partitions' nodes can tell it. One that is dead must not delay every start in the
 /// fleet, so it goes on once all but one have answered.
 pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
-    let others = shared.load_map().await.placements.clone().into_iter();
-    let hosts = others.filter(|it| it.partition != seat.partition).flat_map(|it| it.hosts);
-    let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
-    addrs.sort_by_cached_key(|_| (shared.env.random)());
+    let addrs = witnesses(shared, seat).await;
     join_all(addrs.iter().take(WITNESSES).map(|addr| shared.peers.look_up(addr))).await;
     let calls = addrs.iter().map(|addr| exchange(shared, seat, addr));
     timeout(WITNESS_TIMEOUT, successes(calls, WITNESSES - 1)).await.ok();
@@ -46,6 +43,15 @@ pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
         tell_rival(shared, seat).await;
     }
     verdict
+}
+
+/// The other partitions' nodes, in a random order.
+pub async fn witnesses(shared: &Arc<Shared>, seat: &Seat) -> Vec<String> {
+    let others = shared.load_map().await.placements.clone().into_iter();
+    let hosts = others.filter(|it| it.partition != seat.partition).flat_map(|it| it.hosts);
+    let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
+    addrs.sort_by_cached_key(|_| (shared.env.random)());
+    addrs
 }
 
 /// Waits until a node that has lost its map is given one, and then [checks in](check_in). The lost
@@ -330,6 +336,9 @@ pub async fn answer(
         request;
     check_version(version)?;
     seat::check_cluster(shared.seat()?, cluster.as_ref())?;
+    if !shared.concession.lets_it_speak().await {
+        return Err(Status::unavailable("this node has been replaced, and is stopping"));
+    }
     if !placements.is_empty() {
         super::releases::check_news((level, highest), shared.map.load().level())?;
         shared.absorb_map(ClusterMap { cluster, placements, level, regions }).await?;

@@ -15,7 +15,7 @@ use shardroot_wire::pb::Seat;
 
 use super::driver::{Driver, member};
 use super::transfer::Line;
-use super::{Shared, blocking, gossip, level, lone, lone_listing, map, notes, seat};
+use super::{Shared, blocking, gossip, level, lone, lone_listing, map, notes, seat, survivor};
 
 /// The size of one request for part of an image.
 const REQUEST_BYTES: u64 = 512 << 10;
@@ -24,6 +24,7 @@ const LAST_PURGE: Duration = Duration::from_secs(60);
 
 pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     if let Some(seat) = shared.seat.get() {
+        survivor::check(shared, seat).await.map_err(|why| shared.give_up(why))?;
         gossip::check_in(shared, seat).await.map_err(|why| shared.give_up(why))?;
     }
     let seat = tokio::select! {

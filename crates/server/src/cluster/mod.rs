@@ -46,6 +46,7 @@ mod restore;
 mod rides;
 mod seat;
 mod source;
+mod survivor;
 mod sync_watch;
 mod transfer;
 mod zones;
@@ -124,6 +125,7 @@ struct Shared {
     outgrown: SetOnce<String>,
     /// Set when the node stops because its directory must never serve again.
     left_over: SetOnce<()>,
+    concession: survivor::Concession,
     /// Spares each commit a look at the map.
     witnessed: SetOnce<()>,
     restoring: restore::Restoring,
@@ -186,6 +188,7 @@ impl Member {
             old_disk: old_disk::OldDisk::default(),
             outgrown: SetOnce::new(),
             left_over: SetOnce::new(),
+            concession: survivor::Concession::default(),
             witnessed: SetOnce::new(),
             process: Process::new((env.random)(), Level::LOWEST),
             restoring: restore::Restoring::default(),

@@ -29,6 +29,27 @@ fn split(seed: u64) -> (Cluster, [usize; 2], usize) {
 }
 
 #[test]
+fn a_recovery_just_after_the_others_have_died_does_not_wait_for_their_votes() {
+    let mut cluster = Cluster::created(1);
+    let leader = cluster.await_health();
+    [leader, (leader + 1) % 3].into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(ms(50));
+    assert_eq!(cluster.request((leader + 2) % 3, WAIT_THEM_OUT), Ok(()));
+}
+
+#[test]
+fn a_node_whose_leader_has_no_lease_does_not_blame_its_own_disk() {
+    let mut cluster = Cluster::created(1);
+    let away = (cluster.await_health() + 1) % 3;
+    cluster.run_for(ms(2000));
+    cluster.catalogue.as_mut().unwrap().is_down = true;
+    cluster.kill(away);
+    cluster.run_for(LEASE_WAIT + ms(5000));
+    let stalls = Vec::from_iter(cluster.nodes.iter().filter_map(|it| it.status()?.stall));
+    assert!(matches!(&stalls[..], [why] if why.contains("no leader confirms")), "{stalls:?}");
+}
+
+#[test]
 fn a_recovery_serves_only_once_the_nodes_that_are_cut_off_have_stopped() {
     let (mut cluster, old, survivor) = split(1);
     assert_eq!(cluster.request(survivor, WAIT_THEM_OUT), Ok(()));

@@ -86,24 +86,69 @@ fn standbys_that_were_dropped_unawares_cannot_take_over() {
 
 #[test]
 fn the_lease_is_short_only_while_there_are_standbys() {
-    let (mut cluster, leader, [standby, ..]) = settled(5);
-    let outlasts = |cluster: &mut Cluster, away, span| {
+    let (mut cluster, leader, [standbys @ .., _]) = settled(5);
+    let outlasts = |cluster: &mut Cluster, away: &[usize], span| {
         cluster.catalogue.as_mut().unwrap().is_down = true;
-        cluster.kill(away);
+        away.iter().for_each(|&node| cluster.kill(node));
         cluster.run_for(span);
         let serves = cluster.leader().is_some();
         cluster.catalogue.as_mut().unwrap().is_down = false;
-        cluster.start(away);
+        away.iter().for_each(|&node| cluster.start(node));
         cluster.await_health();
         cluster.run_for(ms(3000));
         serves
     };
-    assert!(outlasts(&mut cluster, standby, ms(9000)));
-    assert!(!outlasts(&mut cluster, standby, ms(10_500)));
+    assert!(outlasts(&mut cluster, &standbys, ms(9000)));
+    assert!(!outlasts(&mut cluster, &standbys, ms(10_500)));
+    let follower = (cluster.await_health() + 1) % 3;
+    assert!(!outlasts(&mut cluster, &[follower], ms(10_500)));
     cluster.order(false, false);
     cluster.await_health();
     cluster.run_for(ms(3000));
-    assert!(outlasts(&mut cluster, leader, ms(60_000)));
+    assert!(outlasts(&mut cluster, &[leader], ms(60_000)));
+}
+
+#[test]
+fn one_standby_and_the_catalogue_stop_nothing_also_under_a_later_leader() {
+    let (mut cluster, leader, [standby, ..]) = settled(6);
+    cluster.catalogue.as_mut().unwrap().is_down = true;
+    cluster.kill(standby);
+    assert!(!cluster.run_until(ms(30_000), |it| it.leader() != Some(leader)));
+    assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
+    cluster.run_for(ms(30_000));
+    let heir = cluster.leader().expect("it has a lease");
+    assert!(heir != leader && cluster.ask(heir, Input::Read).is_ok());
+}
+
+#[test]
+fn so_one_standby_is_not_forced_on_alone_though_its_log_says_that_it_votes() {
+    let force =
+        Request::ForceRecover { others_are_off: false, one_copy: true, keeps_its_side: false };
+    for has_missed_a_switch in [false, true] {
+        let (mut cluster, leader, [standby, ..]) = settled(7);
+        let alone = if has_missed_a_switch { (leader + 1) % 3 } else { standby };
+        let others = Vec::from_iter((0..6).filter(|&node| node != alone));
+        let cuts = others.iter().flat_map(|&node| [(alone, node), (node, alone)]);
+        cluster.network.cuts.extend(cuts);
+        if has_missed_a_switch {
+            cluster.run_for(ms(10_000));
+            cluster.order(true, true);
+        }
+        cluster.run_for(ms(20_000));
+        let refusal = cluster.request(alone, force.clone()).unwrap_err().to_string();
+        assert!(refusal.contains("go on without one standby"), "{refusal}");
+    }
+}
+
+#[test]
+fn two_standbys_that_take_over_stop_a_home_that_still_has_the_third() {
+    let (mut cluster, _, [one, two, third]) = settled(8);
+    lose_home(&mut cluster);
+    cluster.network.cuts.retain(|cut| cut.0 != third && cut.1 != third);
+    cluster.network.cuts.extend([one, two].into_iter().flat_map(|it| [(it, third), (third, it)]));
+    assert_eq!(cluster.request(one, TAKE_OVER), Ok(()));
+    assert!(cluster.run_until(ms(13_000), |it| any_leads(it, [one, two, two])));
+    assert!(!any_leads(&cluster, [0, 1, 2]));
 }
 
 #[test]

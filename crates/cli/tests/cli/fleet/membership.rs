@@ -65,6 +65,36 @@ fn one_survivor_waits_until_an_operator_accepts_the_risk() {
 }
 
 #[test]
+fn a_replaced_survivor_whose_recovery_saved_nothing_exits_and_stops_nobody() {
+    let mut rig = Rig::three(&[]);
+    let [first, second, dead] = rig.roles();
+    rig.put(first, 0, "kept").run().success();
+    rig.status_when("all have it", |status| {
+        status["partitions"][0]["nodes"].as_array().unwrap().iter().all(|it| it["seq"] == 1)
+    });
+    let force = |rig: &Rig, node, off: usize| {
+        let off = format!("--off={},{}", rig.addr(off), rig.addr(dead));
+        let words = ["cluster", "force-recover", "--partition=0", "--accept-data-loss", &off];
+        eventually("a recovery", || rig.call_at(node, &words).run().status.success().then_some(()));
+    };
+    [second, dead].into_iter().for_each(|node| rig.kill(node));
+    force(&rig, first, second);
+    rig.kill(first);
+    rig.start_all([second, 3, 4]);
+    force(&rig, second, first);
+    for (old, new) in [(first, 3), (dead, 4)] {
+        let words = ["cluster", "replace", &rig.addr(old), &rig.addr(new)];
+        rig.call_at(second, &words).run().success();
+    }
+    rig.healthy();
+
+    let serve = rig.serve(first).dir(rig.path(first)).args(["--cluster", "test"]);
+    serve.run().left_over_with("has gone on without its forced recovery");
+    assert_eq!(rig.get(second, 0), "kept");
+    rig.put(second, 0, "after").run().success();
+}
+
+#[test]
 fn a_token_does_not_accept_the_loss_of_a_node_that_has_gone_since() {
     let mut rig = Rig::three(&[]);
     let [lost, ahead, behind] = rig.roles();

@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::ops::Range;
+use std::time::{Duration, SystemTime};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
-use shardroot_wire::pb::{ClusterMap, Regions};
+use shardroot_wire::pb::store_client::StoreClient;
+use shardroot_wire::pb::{ClusterMap, Header, Regions, WatchRequest};
 
 use super::rig::{CATALOGUE, Rig, reports};
 use super::slips::{map_of, share};
@@ -149,13 +152,7 @@ fn a_region_that_could_not_take_over_is_refused() {
     run(&rig, &replace).success();
     rig.kill(WEST + 1);
     rig.status_when("it is missed", |it| reports(it, &format!("{} is down", rig.addr(WEST + 1))));
-    eventually("a switch is refused", || {
-        let ran = run(&rig, "cluster region switch --to west");
-        ran.stderr.contains("does not keep up").then_some(()).or_else(|| {
-            switch(&rig, "home");
-            None
-        })
-    });
+    run(&rig, "cluster region switch --to west").fails_with("does not keep up");
 }
 
 #[test]
@@ -182,6 +179,26 @@ fn a_standby_with_no_leader_answers_only_reads_that_may_be_as_stale_as_it_is() {
     for flags in [&["--timeout=1s"][..], &["--timeout=1s", "--max-stale=2s"]] {
         assert!(!get(&rig, flags).status.success(), "it answered with {flags:?}");
     }
+}
+
+#[tokio::test]
+async fn a_standby_feeds_a_caller_that_may_be_stale() {
+    let rig = in_two_regions(1, false, &[]);
+    run(&rig, "put --shard=0 k v").success();
+    let mut standby = StoreClient::new(shardroot_wire::dial(&rig.addr(WEST), None).unwrap());
+    let header = Some(Header { max_stale_micros: Some(1), ..Header::default() });
+    let request = WatchRequest { header, cursor: "0".into(), ..WatchRequest::default() };
+    for _ in 0..100 {
+        // One that a crowded machine has held up refuses for a moment.
+        if let Ok(batches) = standby.watch(request.clone()).await
+            && let Ok(Some(batch)) = batches.into_inner().message().await
+            && !batch.changes.is_empty()
+        {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    }
+    panic!("it never sends the commit");
 }
 
 #[test]
@@ -217,6 +234,46 @@ fn a_takeover_keeps_what_it_prints_and_is_not_undone() {
     line["complete_until"] = Value::Null;
     assert_eq!(again.lines()[number], line);
     switch(&rig, &["--to=home", "--accept-data-loss"]).fails_with("nothing was changed");
+}
+
+#[test]
+fn a_takeover_has_each_commit_that_was_returned_before_the_time_that_it_prints() {
+    let mut rig = in_two_regions(1, false, &[]);
+    let mut receipts = Vec::new();
+    let mut put = |rig: &Rig| {
+        let put = rig.call_at(0, &["put", "--shard=0", &receipts.len().to_string(), "v"]);
+        let seq = put.args(["--timeout=90s"]).run().success().last()["seq"].as_u64().unwrap();
+        receipts.push((seq, SystemTime::now()));
+    };
+    put(&rig);
+    let first = SystemTime::now();
+    rig.status_when("the standbys know that they have it", |status| {
+        let nodes = status["partitions"][0]["nodes"].as_array().unwrap().iter();
+        let lags = nodes.filter_map(|it| it["lag_ms"].as_u64()).map(Duration::from_millis);
+        lags.filter(|&lag| lag + Duration::from_secs(2) < first.elapsed().unwrap()).count() == 3
+    });
+    (0..5).for_each(|_| put(&rig));
+    // They hear nothing from here on, so the last commits may be lost.
+    (WEST..WEST + 3).for_each(|machine| rig.signal(machine, Signal::STOP));
+    std::thread::sleep(Duration::from_secs(2));
+    (0..5).for_each(|_| put(&rig));
+    (0..3).chain([CATALOGUE[0]]).for_each(|machine| rig.kill(machine));
+    (WEST..WEST + 3).for_each(|machine| rig.signal(machine, Signal::CONT));
+
+    let line = eventually("the takeover", || {
+        let words =
+            ["cluster", "region", "switch", "--to=west", "--accept-data-loss", "--off=home"];
+        let ran = rig.call_at(WEST, &words).run();
+        (!ran.stderr.contains("nothing was changed")).then(|| ran.success().last())
+    });
+    let until = humantime::parse_rfc3339(line["complete_until"].as_str().unwrap()).unwrap();
+    assert!(receipts[0].1 < until, "{line} promises nothing");
+    for (key, (seq, returned)) in receipts.into_iter().enumerate() {
+        let get = rig.call_at(WEST, &["get", "--shard=0", &key.to_string(), "--timeout=90s"]);
+        let is_kept = get.run().last()["version"] == seq;
+        assert_eq!(is_kept, Some(seq) <= line["seq"].as_u64(), "seq {seq} and {line}");
+        assert!(is_kept || returned >= until, "seq {seq} is lost, against {line}");
+    }
 }
 
 #[test]

@@ -68,7 +68,9 @@ pub async fn switch(
     let orphans = Vec::from_iter(surveys.iter().filter(leaderless).filter(is_forcible));
     let objection = |(_, reports): &(Placement, Vec<Report>)| match fleet::leader(reports) {
         // A takeover is no time to be choosy.
-        Some((_, leader)) => objection(&ordered, &args.to, leader, is_new, orphans.is_empty()),
+        Some((_, leader)) => {
+            objection(&ordered, &args.to, (leader, reports), is_new, orphans.is_empty())
+        }
         None => takeover::objection(&ordered, &args.to, reports),
     };
     let named = |placement: &Placement, why| format!("{}: {why}", map::name(placement.partition));
@@ -153,7 +155,7 @@ async fn look(fleet: &Fleet, map: &mut ClusterMap) -> Result<Vec<(Placement, Vec
 fn objection(
     map: &ClusterMap,
     to: &str,
-    leader: &Description,
+    (leader, reports): (&Description, &[Report]),
     is_new: bool,
     needs_all: bool,
 ) -> Option<String> {
@@ -166,7 +168,10 @@ fn objection(
         let advice = if is_new && needs_all { "see `cluster region add`" } else { WAY_ACROSS };
         return Some(format!("it has no standbys in {to}, so it cannot go there: {advice}"));
     }
-    let late = standbys.iter().find(|member| !member.healthy() && !member.voter)?;
+    // The leader takes a moment to miss one that has died.
+    let is_down = |host| reports.iter().any(|it| Some(&it.host) == host && it.answer.is_err());
+    let late =
+        standbys.iter().find(|it| !it.voter && (!it.healthy() || is_down(it.host.as_ref())))?;
     let addr = &late.host.as_ref()?.addr;
     (needs_all && is_new).then(|| format!("{addr} does not keep up: bring it back, or replace it"))
 }

@@ -37,7 +37,8 @@ pub type Attendance = Arc<dyn Fn(Duration) -> u32 + Send + Sync>;
 #[derive(Clone, Copy)]
 pub(crate) struct Complaint {
     pub follower: NodeId,
-    pub callers: u32,
+    /// A follower of release 0.6.0 does not count them. Only the commits can then tell.
+    pub callers: Option<u32>,
     pub at: Duration,
 }
 
@@ -84,7 +85,20 @@ impl Callers {
         let (first, last) = self.complaints?;
         let is_lasting = last.at >= first + LASTING && now < last.at + LASTING;
         let span = (now - first).clamp(WINDOW, LONGEST_SILENCE);
-        let are_most = || last.callers > attendance.map_or(0, |count| count(span));
+        let are_most =
+            || last.callers.is_none_or(|it| it > attendance.map_or(0, |count| count(span)));
         (is_lasting && self.rate <= STOPPED * self.usual && are_most()).then_some(last.follower)
     }
+}
+
+#[test]
+fn callers_that_nobody_has_counted_are_not_taken_for_one() {
+    let heir = |callers| {
+        let (mut all, one): (_, Attendance) = (Callers::default(), Arc::new(|_| 1));
+        for at in [WINDOW, WINDOW + LASTING] {
+            all.complain(Complaint { follower: 2, callers, at });
+        }
+        all.heir(Some(&one), WINDOW + LASTING)
+    };
+    assert_eq!([Some(1), Some(2), None].map(heir), [None, Some(2), Some(2)]);
 }

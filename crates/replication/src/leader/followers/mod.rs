@@ -151,12 +151,22 @@ impl Followers {
     }
 
     /// A time at which none had seen a later term: `asked`, once all have answered `round`, which was
-    /// sent after that. One that fetches answers none, and its requests give a time.
+    /// sent after that. One that fetches answers none, and its requests give a time. One dispensable
+    /// standby is left out.
     pub fn all_in_term_at(&self, node: &Node, round: u64, asked: Duration) -> Option<Duration> {
-        self.tracked
-            .iter()
-            .filter(|(_, it)| it.round < round)
-            .try_fold(asked, |time, (&id, _)| Some(time.min(node.peers.get(id)?.closed?)))
+        let without = |spared: Option<NodeId>| {
+            self.tracked
+                .iter()
+                .filter(|&(&id, it)| it.round < round && Some(id) != spared)
+                .try_fold(asked, |time, (&id, _)| Some(time.min(node.peers.get(id)?.closed?)))
+        };
+        node.members.dispensable().map(Some).chain([None]).filter_map(without).max()
+    }
+
+    /// Whether the present start of `id` has answered `round`, and has the membership on its disk.
+    pub fn knows_members(&self, node: &Node, id: NodeId, round: u64) -> bool {
+        let matched = node.raft.prs().get(id).map_or(0, |it| it.matched);
+        self.has_confirmed(node, id, round) && matched >= node.members.index()
     }
 
     /// Vouches for each starting node once every other voter has confirmed this term. A majority
