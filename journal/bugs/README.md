@@ -4,7 +4,7 @@
 so a bug that touches two areas stands under only one.
 [Known issues](../../docs/known-issues.md) lists those that are still open.
 
-## Backups and restores (199)
+## Backups and restores (200)
 
 - [17](017-schedule-stops-after-crash.md) Scheduled backups stopped in silence after a crash
 - [18](018-time-zone-ignored.md) A time's offset was dropped if it had a fraction
@@ -205,6 +205,7 @@ so a bug that touches two areas stands under only one.
 - [1926](1926-refused-later-backup-stops-an-earlier-ones-restore.md) A later backup that was refused stopped the restore of an earlier one
 - [1927](1927-test-of-secured-holds-removes-its-backups.md) A test of secured holds removes their backups
 - [1931](1931-restore-to-a-moment-of-doubt-lets-a-repeat-apply-twice.md) After a group is restored to a moment at which a commit's key was in doubt, the repeat of that commit applies a second time
+- [1973](1973-replay-after-a-moved-groups-restore-is-dropped.md) After the restore of a group that had just moved, a replay got 200 and applied nothing
 
 ## Erasure (40)
 
@@ -249,7 +250,7 @@ so a bug that touches two areas stands under only one.
 - [1875](1875-recipe-erases-a-group-and-then-refuses-for-a-harmless-rule.md) The recipe erases a group, and `load` then refuses for a harmless rule
 - [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
 
-## Letters (55)
+## Letters (56)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -306,6 +307,7 @@ so a bug that touches two areas stands under only one.
 - [1956](1956-load-of-part-of-a-group-counts-all-its-letters.md) After a restore, an overwriting load of part of a group makes a replayed commit's letter vanish
 - [1965](1965-plain-load-drops-a-replayed-letter-that-deletes.md) After a restore, a plain load makes a replayed letter vanish that it did not bring back
 - [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md) After a restore and a plain load of one lane, a replayed letter applies twice
+- [1972](1972-replay-of-an-old-releases-commit-doubles-its-letter.md) A replay after a group's restore doubled a letter that 0.6.0 had posted
 
 ## Retention, timers and holds (111)
 
@@ -784,7 +786,7 @@ so a bug that touches two areas stands under only one.
 - [1941](1941-script-asks-before-names-take-their-room.md) A script asks before moved names take their room
 - [1950](1950-moved-groups-commits-wait-for-its-silent-old-partition.md) A moved group's commit ended unknown if its old partition had fallen silent
 
-## Retries (67)
+## Retries (68)
 
 - [2](002-punch-leaves-the-cache.md) On btrfs, one failed write lost a saved commit and applied a refused one
 - [13](013-upgraded-identity-drops-commit.md) In a store from 0.1.0, a different commit under a used identity got a receipt and was dropped
@@ -853,6 +855,7 @@ so a bug that touches two areas stands under only one.
 - [1885](1885-conflict-under-a-hold-names-no-key.md) The conflict of a commit that ended too much named no key
 - [1932](1932-held-trim-beside-large-values-is-a-conflict.md) A held group's range delete is a conflict at 64 MiB, where the manual gives 1 GiB, if large values that stay lie between those that it ends
 - [1937](1937-rescue-of-a-lost-node-is-refused.md) The rescue of a lost node's group is refused
+- [1971](1971-old-leader-calls-a-saved-keyed-commit-a-conflict.md) In mid-upgrade, the repeat of a saved keyed commit was a conflict
 
 ## Clients and the gateway (86)
 

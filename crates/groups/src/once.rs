@@ -10,7 +10,7 @@
 //! 3. So are *invalid*, which may depend on what the group has, and a legal hold's refusal. No other attempt
 //!    is called refused, since that would take the same record, and end the key's use.
 //! 4. No attempt outlives the record: see [`TRY_LASTS`].
-//! 5. A record goes when its commit is [taken back](TakeBack). Its letters have stubs.
+//! 5. A record goes when its commit is [taken back](TakeBack), and only if its letters have stubs.
 
 mod take_back;
 
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use ring::digest::{self, SHA256};
 use shardroot_types::once::{self, DIGEST_DIGITS, Fate};
 use shardroot_types::{
-    Ahead, Blank, Cause, Commit, CommitError, Condition, Conflict, Expect, Fill, Group, Op,
+    Ahead, Blank, Cause, Commit, CommitError, Condition, Conflict, Expect, Fill, Group, Level, Op,
     Outcome, Place, Receipt, Seq,
 };
 
@@ -183,11 +183,12 @@ pub(crate) fn take(commit: &mut Commit) -> Result<Option<(Bytes, Bytes, String)>
     Ok(Some((key, fate, flaw.unwrap_or_default())))
 }
 
-/// Puts that back into `commit`, which now has the keys of `copy`, and has this `digest`.
+/// Puts that back into `commit`, which now has the keys of `copy`, and has this `digest`. The cluster has
+/// that `level`, or the highest.
 pub(crate) fn place(
     (copy, group, position): (Copy, &Group, Position),
     (key, fate, flaw): (Bytes, Bytes, String),
-    digest: u64,
+    (digest, level): (u64, Option<Level>),
     commit: &mut Commit,
 ) {
     let hash =
@@ -197,8 +198,9 @@ pub(crate) fn place(
     let key = copy.own_key(position, &[], format!("i{hash:032x}-").as_bytes());
     let (shard, digest) = (copy.first_shard, Bytes::from(format!("{digest:0DIGEST_DIGITS$x}")));
     let record = if fate.is_empty() {
-        let value = Bytes::from([&digest, once::SAVED.as_bytes()].concat());
-        let blanks = [Blank::of_value(value.len(), Fill::Ahead)].into();
+        let end = if level.is_none_or(|it| it >= Level::SIX) { once::HAS_STUBS } else { "" };
+        let value = Bytes::from([&digest, once::SAVED.as_bytes(), end.as_bytes()].concat());
+        let blanks = [Blank::of_value(value.len() - end.len(), Fill::Ahead)].into();
         (!commit.ops.is_empty()).then(|| Op::PutWith { shard, key: key.clone(), value, blanks })
     } else {
         (commit.conditions, commit.ops, commit.skip_unchanged) = Default::default();

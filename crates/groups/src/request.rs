@@ -152,7 +152,12 @@ impl Translator {
         if let Some((key, fate, flaw)) = keyed {
             let of_commit = digest.0;
             digest.add(21, self.lane(0)?, 0, &key, &fate);
-            once::place((copy, group, position), (key, fate, flaw), of_commit, commit);
+            once::place(
+                (copy, group, position),
+                (key, fate, flaw),
+                (of_commit, self.level),
+                commit,
+            );
         }
 
         if let Some(id) = &mut commit.id {

@@ -19,6 +19,9 @@ pub const AHEAD_DIGITS: usize = 30;
 /// What the fate of a saved commit begins with. Its [`spell_ahead`] follows.
 pub const SAVED: &str = "+";
 
+/// What a record ends with if every node makes stubs for the letters of its commit, as from level 6 on.
+pub const HAS_STUBS: &str = "!";
+
 /// A record that a restore has brought back has this before its fate, and then its `seq` in 20 digits.
 const AT_SEQ: &str = "=";
 /// In place of a fate: it was saved, and a load may have taken it back.
@@ -68,7 +71,7 @@ fn verdict(digest: &[u8], record: &[u8], version: Seq) -> CommitError {
     let Some(fate) = record.strip_prefix(digest) else {
         return CommitError::Invalid(REUSED.into());
     };
-    let fate = fate.escape_ascii().to_string();
+    let fate = fate.strip_suffix(HAS_STUBS.as_bytes()).unwrap_or(fate).escape_ascii().to_string();
     match fate.strip_prefix(AT_SEQ).and_then(|it| it.split_at_checked(20)) {
         Some((seq, fate)) => CommitError::Conflict(format!("{DECIDED}{seq}: {fate}")),
         // Its caller is told *unknown*, as of any refusal.
@@ -88,7 +91,13 @@ pub fn with_its_seq(record: &[u8], version: Seq) -> Option<Vec<u8>> {
 
 /// What `record` becomes if its commit may have been taken back.
 pub fn in_doubt(record: &[u8]) -> Vec<u8> {
-    [&record[..DIGEST_DIGITS.min(record.len())], IN_DOUBT.as_bytes()].concat()
+    let end = if has_stubs(record) { HAS_STUBS } else { "" };
+    [&record[..DIGEST_DIGITS.min(record.len())], IN_DOUBT.as_bytes(), end.as_bytes()].concat()
+}
+
+/// Whether a replay of the commit of `record` would be known by its letters' receivers.
+pub fn has_stubs(record: &[u8]) -> bool {
+    record.ends_with(HAS_STUBS.as_bytes())
 }
 
 /// `ahead`, in a fixed number of digits.

@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::{Config, LaneEntries};
+use shardroot_groups::records::{Part, Saved, State};
 use shardroot_groups::timers::Timer;
 use shardroot_groups::{Covers, Entry, Host, Letters, Observed, Position};
 use shardroot_store::observer::Snapshot;
@@ -65,11 +66,25 @@ struct Cover {
     /// Those of a dump of one group, unless they cannot be read.
     #[serde(skip_serializing_if = "Option::is_none")]
     rules: Option<Vec<RuleField>>,
+    /// The `seq` at which that group's copy stopped serving. The group's later commits have higher ones, but
+    /// perhaps none as high as the root's. It is 0 if the group has gone on from another copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sealed_at: Option<Seq>,
 }
 
 impl Cover {
     fn of_rules(rules: Option<Vec<Retention>>) -> Self {
         Self { rules: rules.map(|it| it.into_iter().map(RuleField).collect()), ..Self::default() }
+    }
+
+    /// The same, for a dump of one group out of this `part`.
+    fn of_part(self, part: &Saved<Part>) -> Self {
+        let sealed_at = match part.value.state {
+            State::Sealed(_) => Some(part.version),
+            State::Left(_) => Some(0),
+            State::Owned | State::Incoming(_) => None,
+        };
+        Self { sealed_at, ..self }
     }
 
     fn may_have_rules(&self) -> bool {
@@ -234,6 +249,8 @@ impl Dump {
             }
         }
         let cover = Cover::of_rules(self.group.as_ref().and_then(|it| groups.rules(it).ok()));
+        let part = self.group.as_ref().and_then(|it| groups.part(it).ok());
+        let cover = part.into_iter().fold(cover, Cover::of_part);
         let has_ages = self.ages.unwrap_or(self.group.is_some() && cover.may_have_rules());
         let entries = groups.entries(self.group.as_ref(), has_ages)?.map(|entry| Ok(entry?));
         let own = self.group.as_ref().map(|it| Position::of(&it.name));
@@ -262,6 +279,7 @@ impl Dump {
         let (copy, name) = (found.part.value.copy, &self.named().name);
         let own = Host::rules_at(&found.snapshot, copy, name).ok();
         let cover = Cover::of_rules(own.map(|it| [it, found.calendar.pool_rules.clone()].concat()));
+        let cover = cover.of_part(&found.part);
         let has_ages = self.ages.unwrap_or(cover.may_have_rules());
         let clock = if self.is_timeless() { found.clock_at_root } else { found.clock };
         let moment = found.calendar.at(clock, has_ages.then_some(&found.ages));

@@ -199,8 +199,10 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
             let is_own = group.as_ref() == Some(&target.name);
             let rules = first.rules.map(|it| it.into_iter().map(|it| it.0).collect());
             let hash = |_| blake3::hash(&[text.trim_ascii(), &target.name].concat());
+            // No history has a `seq` that high.
+            let seq = first.sealed_at.map(|it| if it == 0 { Seq::MAX } else { it }).or(first.seq);
             let (own_seq, hash) =
-                (first.seq.filter(|_| is_own).zip(Some(first.covers)), first.seq.map(hash));
+                (seq.filter(|_| is_own).zip(Some(first.covers)), first.seq.map(hash));
             return Ok(Line::First(ending, own_seq, rules.filter(|_| is_own), hash));
         }
         RawLine::Key(raw) => raw,

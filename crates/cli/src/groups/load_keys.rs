@@ -24,17 +24,21 @@ impl Recorded {
     ) -> Result<Option<Self>> {
         let is_empty = pin!(reader.lanes(b"")).try_next().await?.is_none();
         let load = Reload { seq, covers, is_empty, overwrites };
-        let why = match reader.begin_reload(load).await {
-            Ok(Some(began)) => return Ok(Some(Self { load, began, done: Reloaded::default() })),
-            Ok(None) => "its leader runs release 0.6.0".into(),
-            Err(Error::Denied(why)) => why,
+        let (began, why) = match reader.begin_reload(load).await {
+            Ok(Some(it)) => {
+                (Some(it.seq), it.keys_stand.then(|| "an upgrade has yet to end".into()))
+            }
+            Ok(None) => (None, Some("its leader runs release 0.6.0".into())),
+            Err(Error::Denied(why)) => (None, Some(why)),
             Err(error) => return Err(error).context("nothing was loaded"),
         };
-        tracing::warn!(
-            "a repeat of a commit or a letter is judged as if there had been no load, so if the group \
-             had commits after this dump, their idempotency keys stand for up to eleven minutes: {why}"
-        );
-        Ok(None)
+        if let Some(why) = why {
+            tracing::warn!(
+                "a repeat is judged as if there had been no load, so if the group had commits after \
+                 this dump, their idempotency keys stand for up to eleven minutes: {why}"
+            );
+        }
+        Ok(began.map(|began| Self { load, began, done: Reloaded::default() }))
     }
 
     /// No commit of the load can come any more.

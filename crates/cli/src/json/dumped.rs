@@ -102,6 +102,7 @@ pub struct FirstLine {
     pub positions: Option<IgnoredAny>,
     tenures: IgnoredAny,
     pub rules: Option<Vec<RuleField>>,
+    pub sealed_at: Option<Seq>,
     pub covers: shardroot_groups::Covers,
     pub store: Option<String>,
     shards: Option<u32>,

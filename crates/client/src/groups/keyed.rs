@@ -102,8 +102,8 @@ async fn hear_try(ended: Try, caller: &Caller) -> (Outcome, Option<u32>) {
 impl GroupReader {
     /// Before a `load` of the group's own dump: records it, ends the idempotency keys of later commits or
     /// puts them in doubt, and brings back those that the dump had.
-    /// It gives the `seq` of that record, unless the leader runs release 0.6.0.
-    pub async fn begin_reload(&self, load: Reload) -> Result<Option<Seq>> {
+    /// A leader of release 0.6.0 gives nothing.
+    pub async fn begin_reload(&self, load: Reload) -> Result<Option<pb::TakenBack>> {
         self.take_back(load, None).await
     }
 
@@ -114,7 +114,7 @@ impl GroupReader {
         self.take_back(load, Some(end)).await.map(drop)
     }
 
-    async fn take_back(&self, load: Reload, end: Option<End>) -> Result<Option<Seq>> {
+    async fn take_back(&self, load: Reload, end: Option<End>) -> Result<Option<pb::TakenBack>> {
         let covers = match load.covers {
             Covers::Keys => asked::Covers::Keys,
             Covers::Lanes => asked::Covers::Lanes,
@@ -133,7 +133,7 @@ impl GroupReader {
             };
             match rpc(&node).take_back(request).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(None),
-                done => Ok(Some(done?.into_inner().seq)),
+                done => Ok(Some(done?.into_inner())),
             }
         };
         Ok(self.call(false, call).await?.0)

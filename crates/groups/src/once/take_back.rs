@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use shardroot_types::once::{self, LIFE};
-use shardroot_types::{Commit, Item, Page, Result, Scan};
+use shardroot_types::{Commit, Item, Page, Result, Scan, Seq};
 
 use crate::keys::{self, Copy};
 use crate::{Covers, Position, Reload, timers};
@@ -27,23 +27,25 @@ pub struct TakeBack {
     /// What is left to read, the last first.
     scans: Vec<Scan>,
     load: Reload,
+    /// The dump is of another history, so its `seq` says nothing of this one's commits.
+    is_foreign: bool,
 }
 
 impl TakeBack {
-    /// That of the group at `position`, whose `load` is about to put its first key.
-    pub fn new(copy: Copy, position: Position, load: Reload) -> Self {
+    /// That of the group at `position`, whose `load` is about to put its first key. Its store is at `head`.
+    pub fn new(copy: Copy, position: Position, load: Reload, head: Seq) -> Self {
         let own = |rest: &[u8]| copy.own_key(position, &[], rest);
         // Only a record's timer shows where both are.
         let records =
             (load.is_empty || load.overwrites).then(|| timers::queue(copy, (position, &[])));
         let all = [own(&[SPAN])].into_iter().chain(records);
         let scans = all.map(|it| Scan::prefix(copy.first_shard, it).limit(PAGE)).collect();
-        Self { copy, stem: own(&[]), scans, load }
+        Self { copy, stem: own(&[]), scans, load, is_foreign: load.seq > head }
     }
 
     /// Whether the group is to be just what it was at the dump.
     fn is_exact(&self) -> bool {
-        self.load.is_empty && self.load.covers == Covers::Group
+        self.load.is_empty && self.load.covers == Covers::Group && !self.is_foreign
     }
 
     /// The next commit to save, through a function that scans its store.
@@ -79,10 +81,10 @@ impl TakeBack {
             return Ok(commit);
         };
         let is_later = record.version > self.load.seq;
-        if !is_later && (self.is_exact() || !self.load.is_empty) {
+        if !is_later && !self.is_foreign && (self.is_exact() || !self.load.is_empty) {
             return Ok(commit);
         }
-        let is_gone = is_later && self.load.is_empty;
+        let is_gone = is_later && self.load.is_empty && once::has_stubs(&record.value);
         let (shard, doubted) = (self.copy.first_shard, once::in_doubt(&record.value));
         match once::with_its_seq(&record.value, record.version) {
             Some(saved) => commit = self.leave_span(commit, &record, saved.into()),
@@ -117,7 +119,7 @@ impl TakeBack {
         let counted =
             keys::hex(&from[1..17]).is_some_and(|it| (it..span.version).contains(&self.load.seq));
         Ok(match self.is_exact() {
-            _ if !counted || get(&key)?.is_some() => commit,
+            _ if !(counted || self.is_foreign) || get(&key)?.is_some() => commit,
             true => self.put_timed(commit, key, span.value),
             false => self.put_timed(commit, key, once::in_doubt(&span.value).into()),
         })

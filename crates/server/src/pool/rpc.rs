@@ -106,7 +106,7 @@ impl Groups for Rpc {
         &self,
         request: Request<pb::TakeBackRequest>,
     ) -> Result<Response<pb::TakenBack>> {
-        self.0.take_back(request.into_inner()).await.map(|seq| Response::new(pb::TakenBack { seq }))
+        self.0.take_back(request.into_inner()).await.map(Response::new)
     }
 
     async fn change_hold(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::once::TakeBack;
 use shardroot_groups::{Covers, Reload, Reloaded};
-use shardroot_store::{Commit, Group, Seq};
+use shardroot_store::{Commit, Group, Level};
 use shardroot_wire::pb::take_back_request::{self as asked, End};
 use shardroot_wire::{pb, status_of};
 use tonic::Status;
@@ -19,7 +19,7 @@ impl Service {
     pub(super) async fn take_back(
         self: &Arc<Self>,
         request: pb::TakeBackRequest,
-    ) -> Result<Seq, Status> {
+    ) -> Result<pb::TakenBack, Status> {
         let covers = match request.covers() {
             asked::Covers::Keys => Covers::Keys,
             asked::Covers::Lanes => Covers::Lanes,
@@ -43,22 +43,22 @@ impl Service {
         if let Some(End { began, is_complete, lanes, commits }) = request.end {
             let [lanes, commits] =
                 [lanes, commits].map(|it| it.into_iter().take(Reloaded::LISTED).collect());
-            return save(load.end(
-                (seat.copy, &group.name),
-                began,
-                Reloaded { is_complete, lanes, commits },
-            ))
-            .await;
+            let done = Reloaded { is_complete, lanes, commits };
+            let seq = save(load.end((seat.copy, &group.name), began, done)).await?;
+            return Ok(pb::TakenBack { seq, keys_stand: false });
         }
-        let mut walk = TakeBack::new(seat.copy, position, load);
-        loop {
+        let mut walk = TakeBack::new(seat.copy, position, load, store.head().seq);
+        let keys_stand = loop {
             let own = under(&store, deed);
             let step = blocking(move || Ok((walk.next(|it| own.scan(it))?, walk)));
-            let (Some(commit), rest) = step.await? else {
-                return save(load.begin(seat.copy, &group.name)).await;
-            };
+            let (Some(commit), rest) = step.await? else { break false };
+            // Release 0.6.0 takes a record that is in doubt, or is back, for a conflict's.
+            if store.levels().level < Level::SIX {
+                break true;
+            }
             save(commit).await?;
             walk = rest;
-        }
+        };
+        Ok(pb::TakenBack { seq: save(load.begin(seat.copy, &group.name)).await?, keys_stand })
     }
 }

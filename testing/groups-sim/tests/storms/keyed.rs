@@ -9,7 +9,7 @@ use shardroot_groups::once::{Attempt, TakeBack};
 use shardroot_groups::timers::{Agenda, Timekeeper};
 use shardroot_groups::{Covers, Position, Reload, Reloaded, Seat, Translator};
 use shardroot_store::{
-    Bytes, Cause, Commit, CommitError, Expect, Group, Outcome, Scan, Store, limits,
+    Bytes, Cause, Commit, CommitError, Expect, Group, Level, Outcome, Scan, Store, limits,
 };
 use shardroot_types::once::{DIGEST_DIGITS, Fate};
 
@@ -100,7 +100,12 @@ impl Tenant {
 
     /// Begins a `load` of its dump of `seq`, and gives the `seq` of that.
     pub fn begin_load(&self, load: Reload) -> u64 {
-        let mut walk = TakeBack::new(self.seat.copy, Position::of(&self.group.name), load);
+        let mut walk = TakeBack::new(
+            self.seat.copy,
+            Position::of(&self.group.name),
+            load,
+            self.store.head().seq,
+        );
         while let Some(step) = walk.next(|it| self.store.scan(it)).unwrap() {
             self.store.commit(step).unwrap();
         }
@@ -393,6 +398,37 @@ fn no_load_of_part_of_a_group_leaves_a_receipt_that_may_be_wrong() {
         assert!(seq_of("3") > three);
         tenant.take_back(three, INTO_EMPTY);
         assert_eq!(["1", "2", "3"].map(seq_of), [one, two, three]);
+    }
+}
+
+/// Bug 1972.
+#[test]
+fn no_restore_ends_a_key_whose_letters_may_have_left_no_stubs() {
+    let storm = founded();
+    let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
+    let (before, mut old) = (tenant.store.head().seq, tenant.attempt(&commit, "old").next());
+    let mut translator = Translator::default();
+    (translator.level, old.group) = (Some(Level::FIVE), None);
+    translator
+        .commit((&tenant.group, Position::of(b"acme")), Some(&tenant.seat), &mut old)
+        .unwrap();
+    tenant.store.commit(old).unwrap();
+    for _ in 0..2 {
+        tenant.take_back(before, INTO_EMPTY);
+        assert!(is_unknown(&tenant.keyed(&commit, "old")));
+    }
+}
+
+/// Bug 1973.
+#[test]
+fn a_dump_of_another_history_puts_every_key_in_doubt() {
+    for kind in [INTO_EMPTY, OVERWRITING] {
+        let storm = founded();
+        let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
+        let [one, _] = ["1", "2"].map(|key| tenant.keyed(&commit, key).unwrap().seq);
+        tenant.take_back(one, INTO_EMPTY);
+        tenant.take_back(one + 1000, kind);
+        assert!(["1", "2"].iter().all(|it| is_unknown(&tenant.keyed(&commit, it))));
     }
 }
 
