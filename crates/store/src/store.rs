@@ -216,6 +216,16 @@ impl Store {
         self.read_within(reads, Reach::Memory)
     }
 
+    /// As [`read`](Self::read), but gives `None` rather than hold more than `most` bytes and one value.
+    pub fn read_up_to(&self, reads: &[Read], most: usize) -> Result<Option<Reads>> {
+        self.read_bounded(reads, Reach::Disk, most)
+    }
+
+    /// The same for [`read_cached`](Self::read_cached).
+    pub fn read_cached_up_to(&self, reads: &[Read], most: usize) -> Result<Option<Reads>> {
+        self.read_bounded(reads, Reach::Memory, most)
+    }
+
     /// As [`read_cached`](Self::read_cached), but it touches no file, so that no disk can hold it
     /// up. It also gives `None` rather than hold more than about 1 MiB.
     pub fn read_at_hand(&self, reads: &[Read]) -> Result<Option<Reads>> {
@@ -243,6 +253,10 @@ impl Store {
     }
 
     fn read_within(&self, reads: &[Read], reach: Reach) -> Result<Option<Reads>> {
+        self.read_bounded(reads, reach, usize::MAX)
+    }
+
+    fn read_bounded(&self, reads: &[Read], reach: Reach, most: usize) -> Result<Option<Reads>> {
         let core = &self.core;
         reads.iter().try_for_each(|read| read.validate(core.info.shards))?;
         // A flush that overtakes the root starts the read again. Flushes are rare, so give up only
@@ -251,7 +265,7 @@ impl Store {
             self.check_open()?;
             let head = self.head();
             let ask = |reads: &[Read]| {
-                read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, head, reach)
+                read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, head, (reach, most))
             };
             let answer = |()| ask(reads);
             let found = match &self.deed {

@@ -15,7 +15,7 @@ use crate::{MAX_MESSAGE_BYTES, pb};
 
 /// The most parts in a request: commits, conditions, operations, queries and reads. An empty part
 /// takes 2 bytes on the wire and over 100 in memory, so a limit on bytes alone would not do.
-const MAX_PARTS: usize = 2 * COMMIT_OPS + 1000;
+pub const MAX_PARTS: usize = 2 * COMMIT_OPS + 1000;
 /// In every request that has parts, they are in this field or directly inside it.
 const PARTS_FIELD: u32 = 2;
 /// Or they are the lanes of a group, which has this field in a header, a commit and a query.
@@ -91,7 +91,8 @@ pub(crate) fn parts_within_limit(request: &[u8]) -> Result<usize, Status> {
     check_count(parts).map(|()| parts)
 }
 
-fn check_count(parts: usize) -> Result<(), Status> {
+/// Refuses a request of too many `parts`.
+pub fn check_count(parts: usize) -> Result<(), Status> {
     if parts > MAX_PARTS {
         return Err(Status::invalid_argument(format!(
             "request too large: {parts} parts, and the limit is {MAX_PARTS}; split it. Operations, \
@@ -140,7 +141,7 @@ fn has_parts<U: 'static>() -> bool {
 }
 
 /// Counts the fields that are parts, without decoding them.
-fn count_parts(mut message: &[u8], depth: u8) -> Result<usize, prost::DecodeError> {
+pub(crate) fn count_parts(mut message: &[u8], depth: u8) -> Result<usize, prost::DecodeError> {
     let mut parts = 0;
     while !message.is_empty() {
         let (field, kind) = decode_key(&mut message)?;

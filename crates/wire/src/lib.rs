@@ -30,7 +30,7 @@ use tonic::Status;
 pub use age::Age;
 pub use call::Call;
 pub use change_stream::{ChangeStream, Counted};
-pub use codec::{check_length, decode};
+pub use codec::{MAX_PARTS, check_count, check_length, decode};
 pub use commit::is_undecided;
 pub use commit_batch::{ReceivedBatch, Sender};
 pub use commit_stream::{EncodedBatch, EncodedCommit};

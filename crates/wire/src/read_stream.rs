@@ -8,16 +8,18 @@ mod usual;
 use prost::Message;
 use prost::bytes::Buf;
 use prost::encoding::{
-    DecodeContext, WireType, decode_key, encoded_len_varint, message, skip_field,
+    DecodeContext, WireType, decode_key, decode_varint, encoded_len_varint, message, skip_field,
 };
 use shardroot_types::{Answer, Bytes, Head, Item, Page, Reads};
 use tonic::Status;
 
-use crate::codec::{check_parts, malformed};
+use crate::codec::{check_parts, count_parts, malformed};
 use crate::pb;
 
 const HEADER_FIELD: u32 = 1;
 const QUERIES_FIELD: u32 = 2;
+/// A query of more parts than this is *wide*: decoded, it takes memory that is worth counting.
+const WIDE: usize = 1024;
 
 /// Some of a [`pb::ReadBatch`]'s queries, still encoded.
 #[derive(Clone)]
@@ -25,9 +27,27 @@ pub struct EncodedQueries {
     /// Whole fields of the batch.
     fields: Bytes,
     count: usize,
+    /// Its parts, if it is one wide query.
+    wide: Option<usize>,
+}
+
+#[derive(Message)]
+struct Tagged {
+    #[prost(uint64, tag = 1)]
+    tag: u64,
+}
+
+/// How many parts an encoded query or single read has, if that makes it wide.
+pub fn wide_parts(query: &[u8]) -> Result<Option<usize>, Status> {
+    // A part takes at least two bytes.
+    if query.len() <= 2 * WIDE {
+        return Ok(None);
+    }
+    Ok(Some(count_parts(query, 1).map_err(malformed)?).filter(|parts| *parts > WIDE))
 }
 
 /// The header of an encoded [`pb::ReadBatch`]. Its queries go to `groups`, at most `most` in each.
+/// A wide one gets a group of its own.
 pub fn split_read_batch(
     batch: &Bytes,
     most: usize,
@@ -36,17 +56,29 @@ pub fn split_read_batch(
     check_parts(batch)?;
     let (mut header, mut rest) = (pb::Header::default(), &batch[..]);
     while !rest.is_empty() {
-        let (start, mut count) = (batch.len() - rest.len(), 0);
-        while count < most && !rest.is_empty() {
+        let (start, mut count, mut wide) = (batch.len() - rest.len(), 0, None);
+        while count < most && wide.is_none() && !rest.is_empty() {
+            let before = rest;
             let (field, kind) = decode_key(&mut rest).map_err(malformed)?;
-            count += usize::from(field == QUERIES_FIELD);
+            let inner = rest;
             match field {
                 HEADER_FIELD => message::merge(kind, &mut header, &mut rest, <_>::default()),
                 _ => skip_field(kind, field, &mut rest, DecodeContext::default()),
             }
             .map_err(malformed)?;
+            let mut inner = &inner[..inner.len() - rest.len()];
+            if field == QUERIES_FIELD && inner.len() > 2 * WIDE {
+                decode_varint(&mut inner).map_err(malformed)?;
+                wide = wide_parts(inner)?;
+            }
+            if wide.is_some() && count > 0 {
+                (rest, wide) = (before, None);
+                break;
+            }
+            count += usize::from(field == QUERIES_FIELD);
         }
-        groups.push(EncodedQueries { fields: batch.slice(start..batch.len() - rest.len()), count });
+        let fields = batch.slice(start..batch.len() - rest.len());
+        groups.push(EncodedQueries { fields, count, wide });
     }
     Ok(header)
 }
@@ -55,6 +87,26 @@ impl EncodedQueries {
     /// How many queries it began with.
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    /// Its parts, if it is one [wide](wide_parts) query.
+    pub fn wide(&self) -> Option<usize> {
+        self.wide
+    }
+
+    /// The tag of its last query, with none of its reads decoded.
+    pub fn last_tag(&self) -> Result<u64, Status> {
+        let (mut rest, mut tagged) = (&self.fields[..], Tagged::default());
+        while !rest.is_empty() {
+            match decode_key(&mut rest).map_err(malformed)? {
+                (QUERIES_FIELD, kind) => {
+                    message::merge(kind, &mut tagged, &mut rest, <_>::default())
+                }
+                (field, kind) => skip_field(kind, field, &mut rest, <_>::default()),
+            }
+            .map_err(malformed)?;
+        }
+        Ok(tagged.tag)
     }
 
     /// The size of those that are left.
@@ -145,20 +197,34 @@ pub fn put_page_reply<'a>(
 }
 
 /// Appends `reads` as a [`pb::ReadResponse`].
-pub fn put_response(out: &mut Vec<u8>, Reads { head, answers }: &Reads) {
-    put_head(out, head);
+pub fn put_response(out: &mut Vec<u8>, Reads { head, answers }: Reads) {
+    put_head(out, &head);
     for answer in answers {
-        let len = answer_len(answer);
+        let len = answer_len(&answer);
         start_nested(out, 2, nested_len(len));
-        match answer {
-            Answer::Value(found) => {
-                start_nested(out, 1, len);
-                found.iter().for_each(|found| put_value(out, &found.value, found.version));
+        start_nested(out, if let Answer::Value(_) = answer { 1 } else { 2 }, len);
+        put_answer(out, answer);
+    }
+}
+
+/// Appends the one answer in `reads` as a [`pb::GetResponse`] or a [`pb::ScanResponse`].
+pub fn put_lone_response(out: &mut Vec<u8>, Reads { head, answers }: Reads) {
+    put_head(out, &head);
+    for answer in answers {
+        start_nested(out, 2, answer_len(&answer));
+        put_answer(out, answer);
+    }
+}
+
+/// Each value is freed once it is copied, so that a large answer is never in memory twice.
+fn put_answer(out: &mut Vec<u8>, answer: Answer) {
+    match answer {
+        Answer::Value(found) => found.iter().for_each(|it| put_value(out, &it.value, it.version)),
+        Answer::Page(Page { entries, cursor }) => {
+            for item in entries {
+                put_page(out, &[], [fields(&item)].into_iter(), None);
             }
-            Answer::Page(Page { entries, cursor }) => {
-                start_nested(out, 2, len);
-                put_page(out, &[], entries.iter().map(fields), cursor.as_deref());
-            }
+            put_page(out, &[], [].into_iter(), cursor.as_deref());
         }
     }
 }
@@ -293,7 +359,7 @@ mod tests {
             let head = Head { seq: tag, root: Root([count as u8; 32]) };
             let reads = Reads { head, answers: answers[..count].to_vec() };
             start_reply(&mut out, tag, response_len(&reads));
-            put_response(&mut out, &reads);
+            put_response(&mut out, reads.clone());
             replies.push((tag, pb::reply::Result::Response(reads.into())));
         }
         for (tag, value) in (0..).zip(SIZES.map(bytes)) {
@@ -317,6 +383,20 @@ mod tests {
         let decoded = pb::AnswerBatch::decode(&out[..]).unwrap();
         assert!(decoded.is_swamped);
         assert!(decoded.replies.into_iter().map(|it| (it.tag, it.result.unwrap())).eq(replies));
+    }
+
+    #[test]
+    fn a_wide_query_gets_a_group_of_its_own_and_a_merely_long_one_does_not() {
+        let get = |len| pb::Read::from(Read::Get { shard: 0, key: vec![7; len].into() });
+        let shapes = [(1, 1), (WIDE, 4), (WIDE + 1, 1), (2 * WIDE, 1), (1, 4000), (1, 1)];
+        let query =
+            |(tag, (reads, len))| pb::Query { tag, reads: vec![get(len); reads], group: None };
+        let batch = pb::ReadBatch { header: None, queries: (0..).zip(shapes).map(query).collect() };
+        let mut groups = Vec::new();
+        split_read_batch(&batch.encode_to_vec().into(), 64, &mut groups).unwrap();
+        let seen = groups.iter().map(|it| (it.count(), it.wide(), it.last_tag().unwrap()));
+        let wide = [Some(WIDE + 1), Some(2 * WIDE)];
+        assert!(seen.eq([(2, None, 1), (1, wide[0], 2), (1, wide[1], 3), (2, None, 5)]));
     }
 
     #[test]

@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use futures_util::stream;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::{Bytes, Frame};
+use hyper::Uri;
+use hyper::body::{Buf, Bytes, Frame};
 use shardroot_wire::{Malformed, PREFIX, check_length};
 use tonic::{Status, body::Body};
 
 use super::inflow::Inflow;
+use super::parts;
 use super::room::{Held, Holders, Rooms};
 
 /// A message up to this size needs no room, so it never waits behind a large one.
@@ -22,6 +24,7 @@ const SMALL: usize = 16 << 10;
 /// One call's request body.
 pub(super) struct Meter {
     body: Inflow,
+    call: Uri,
     rooms: Arc<Rooms>,
     holders: Holders,
     /// Received, and not yet passed on.
@@ -34,16 +37,16 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub fn new(body: Inflow, rooms: &Arc<Rooms>, holders: &Holders) -> Self {
+    pub fn new((call, body): (Uri, Inflow), rooms: &Arc<Rooms>, holders: &Holders) -> Self {
         let (rooms, holders) = (rooms.clone(), holders.clone());
         let (unread, prefix, remaining, held) = Default::default();
-        Self { body, rooms, holders, unread, prefix, remaining, held }
+        Self { body, call, rooms, holders, unread, prefix, remaining, held }
     }
 
     /// The body of a call with one request, which holds its room until the body has ended.
     pub fn into_body(self) -> Body {
         Body::new(StreamBody::new(stream::try_unfold(self, async |mut meter| {
-            Ok::<_, Status>(meter.next().await?.map(|data| (Frame::data(data), meter)))
+            Ok::<_, Status>(meter.gather_framed().await?.map(|data| (Frame::data(data), meter)))
         })))
     }
 
@@ -58,25 +61,35 @@ impl Meter {
         }
     }
 
-    /// The request of a call that has one. It holds its room until the body has ended.
-    pub async fn only(mut self) -> Result<Bytes, Status> {
+    /// The request of a call that has one. With it comes its room.
+    pub async fn only(mut self) -> Result<(Bytes, Option<Held>), Status> {
         let message = self.gather().await?;
         while self.next().await?.is_some() {}
-        message.ok_or_else(|| Status::internal("Unexpected EOF: the request did not come whole"))
+        let cut_short = || Status::internal("Unexpected EOF: the request did not come whole");
+        Ok((message.ok_or_else(cut_short)?, self.held))
     }
 
     /// `None` if the body ends first.
     async fn gather(&mut self) -> Result<Option<Bytes>, Status> {
+        Ok(self.gather_framed().await?.map(|mut message| {
+            message.advance(PREFIX);
+            message
+        }))
+    }
+
+    /// The same with its prefix. Every message of every caller passes here.
+    async fn gather_framed(&mut self) -> Result<Option<Bytes>, Status> {
         let mut gathered = Vec::new();
         while let Some(piece) = self.next().await? {
             let whole = self.remaining == 0 && self.prefix.is_empty();
-            if whole && gathered.is_empty() {
-                return Ok(Some(piece.slice(PREFIX..)));
+            if !(whole && gathered.is_empty()) {
+                gathered.reserve_exact(piece.len() + self.remaining);
+                gathered.extend_from_slice(&piece);
             }
-            gathered.reserve_exact(piece.len() + self.remaining);
-            gathered.extend_from_slice(&piece);
             if whole {
-                return Ok(Some(Bytes::from(gathered).slice(PREFIX..)));
+                let message = if gathered.is_empty() { piece } else { gathered.into() };
+                parts::check(self.call.path(), &message[PREFIX..])?;
+                return Ok(Some(message));
             }
         }
         Ok(None)

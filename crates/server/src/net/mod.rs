@@ -12,6 +12,7 @@ mod intake;
 pub(crate) mod outflow;
 mod outgoing;
 mod paced;
+mod parts;
 mod permit;
 mod room;
 mod silence;
@@ -344,9 +345,13 @@ impl Front {
         gate: Option<Gate>,
     ) -> impl Stream<Item = Result<Bytes, Status>> + use<> {
         let (head, body) = request.into_parts();
-        let messages = streams::encoded_requests(Meter::new(body, &self.rooms, &caller.holders));
+        let messages = streams::encoded_requests(self.meter(&head.uri, body, caller));
         let check = gate.map(|gate| Box::new(self.checker(gate, caller, head.uri)));
         messages.map(move |message| check.iter().try_fold(message?, |it, check| check(it)))
+    }
+
+    fn meter(&self, call: &Uri, body: Inflow, caller: &Caller) -> Meter {
+        Meter::new((call.clone(), body), &self.rooms, &caller.holders)
     }
 
     /// What passes the messages that `gate` allows.
@@ -383,13 +388,13 @@ impl Front {
         };
         let (head, body) = request.into_parts();
         let share = caller.share(&self.service.shares, &head.headers);
+        let meter = self.meter(&head.uri, body, caller);
         let check = gate.map(|gate| self.checker(gate, caller, head.uri));
-        let meter = Meter::new(body, &self.rooms, &caller.holders);
         let (service, who) = (self.service.clone(), caller.who.clone());
         let answer = async move {
-            let (_turn, request) = (turn, meter.only().await?);
+            let (_turn, (request, room)) = (turn, meter.only().await?);
             let request = check.into_iter().try_fold(request, |request, check| check(request))?;
-            let (reply, carried) = service.single(call, (&who, &share), request).await?;
+            let (reply, carried) = service.single(call, (&who, &share), (request, room)).await?;
             let mut response = streams::respond_once(reply);
             if carried.is_some() {
                 response.extensions_mut().get_or_insert_default::<Label>().set(carried);
@@ -410,7 +415,10 @@ impl Front {
             }
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
-            _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
+            _ => {
+                let call = request.uri().clone();
+                request.map(|body| self.meter(&call, body, caller).into_body())
+            }
         };
         request.extensions_mut().insert(caller.who.clone());
         let must_move = !is_desk() && is_chore(request.uri().path());

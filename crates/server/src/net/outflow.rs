@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 pub(crate) const SMALL_ANSWER: usize = 64 << 10;
-/// How long a stream's large answer waits while other callers' fill the share.
+/// How long a large answer waits while other callers' fill the share.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// While the share is full, a stream has one part in this many of its allowance.
 const SQUEEZE: usize = 32;
@@ -53,16 +53,10 @@ fn no_room() -> Status {
     )
 }
 
-/// What must be free for a large answer. One that is larger than the share cannot ask for all of
-/// it, since there are nearly always some small ones on their way.
-fn deposit(memory: &Memory, bytes: usize) -> u64 {
-    (bytes as u64).min(memory.limit(Use::Readers) / 2)
-}
-
-fn try_charge_large(memory: &Memory, bytes: usize) -> Option<Charge> {
-    let mut charge = memory.try_charge(Use::Readers, deposit(memory, bytes))?;
+/// Makes `room` that was taken by an estimate fit an answer of so many `bytes`.
+pub(crate) fn fit((own, charge): &mut Room, bytes: usize) {
+    drop(own.split(own.num_permits().saturating_sub(bytes)));
     charge.resize(bytes as u64);
-    Some(charge)
 }
 
 impl Allowance {
@@ -82,35 +76,19 @@ impl Allowance {
     }
 
     /// `None` if the stream or the share is full.
-    pub fn try_take_small(&self, memory: &Memory, bytes: usize) -> Option<Room> {
+    pub fn try_take(&self, memory: &Memory, bytes: usize) -> Option<Room> {
         let own = self.left.clone().try_acquire_many_owned(bytes.min(self.size) as u32).ok()?;
         Some((own, memory.try_charge(Use::Readers, bytes as u64)?))
     }
 
-    pub fn try_take_large(&self, memory: &Memory, bytes: usize) -> Option<Room> {
-        let own = self.left.clone().try_acquire_many_owned(bytes.min(self.size) as u32).ok()?;
-        Some((own, try_charge_large(memory, bytes)?))
-    }
-
     pub async fn take_large(&self, memory: &Memory, bytes: usize) -> Result<Room, Status> {
         let own = self.take(bytes).await;
-        let charging = memory.charge(Use::Readers, deposit(memory, bytes));
-        let mut charge = timeout(PATIENCE, charging).await.map_err(|_| no_room())?;
-        charge.resize(bytes as u64);
-        Ok((own, charge))
+        let charging = memory.charge(Use::Readers, bytes as u64);
+        Ok((own, timeout(PATIENCE, charging).await.map_err(|_| no_room())?))
     }
 
     async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
         let own = self.left.clone().acquire_many_owned(bytes.min(self.size) as u32).await;
         own.expect("it is never closed")
     }
-}
-
-/// A single call's `answer`, or an error if there is no room for it.
-pub(crate) fn charged(answer: Bytes, memory: &Memory) -> Result<Bytes, Status> {
-    let charge = match answer.len() {
-        small @ ..=SMALL_ANSWER => memory.force(Use::Readers, small as u64),
-        large => try_charge_large(memory, large).ok_or_else(no_room)?,
-    };
-    Ok(holding(answer, charge))
 }

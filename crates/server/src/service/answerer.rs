@@ -11,6 +11,7 @@ use shardroot_store::ring::{Kit, Ring};
 use shardroot_store::{Read, Store};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::answer_room::unreserved;
 use super::queries::{Queries, Query};
 use super::read_line::Origin;
 use super::read_stream::Later;
@@ -296,7 +297,8 @@ impl Answerer {
         if !was_too_much && self.answer(&query) {
             return;
         }
-        match found(query.store().read_cached(query.reads())).transpose() {
+        let most = unreserved(query.store().memory());
+        match found(query.store().read_cached_up_to(query.reads(), most)).transpose() {
             Some(answer) => self.outgoing.add(&query, answer, true),
             None => query.answer_later(Later::OnAThread),
         }

@@ -118,7 +118,7 @@ impl Service {
             let (mut count, mut bytes) = (0, 0);
             let fits = |group: &&EncodedQueries| {
                 (count, bytes) = (count + group.count(), bytes + group.bytes());
-                count <= most && bytes <= most * USUAL_QUERY
+                group.wide().is_none() && count <= most && bytes <= most * USUAL_QUERY
             };
             groups.clone().take_while(fits).count()
         };

@@ -1,6 +1,7 @@
 //! The gRPC service that clients call.
 
 mod admit;
+mod answer_room;
 mod answerer;
 mod at_hand;
 mod barriers;

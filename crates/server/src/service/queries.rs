@@ -82,6 +82,23 @@ impl Cleared {
         Arc::new(Self { service, store, outlet, batches, passed, at, taken })
     }
 
+    /// How far behind the store may be. If any batch has passed a barrier, all may be read as it is.
+    fn staleness(&self) -> Option<Duration> {
+        self.batches.iter().map(|it| it.staleness).min().flatten()
+    }
+
+    /// The placed reads of one wide `query`, and the handle to make them with.
+    pub fn decode_wide(&self, mut query: EncodedQueries) -> Result<(Store, Arc<[Read]>), Status> {
+        self.taken.get_or_init(Instant::now);
+        let (mut aimer, mut reads) =
+            (self.service.deeds.aimer(&self.store, self.staleness()), Vec::new());
+        let decoded = decode_next(&mut query, &mut pb::Query::default(), &mut aimer, &mut reads);
+        let decoded = decoded.inspect_err(|malformed| self.outlet.fail(malformed.clone()))?;
+        let (_, parsed, handle) = decoded.expect("it has one query");
+        parsed?;
+        Ok((handle.map_or(&self.store, |at| &aimer.handles[at]).clone(), reads.into()))
+    }
+
     /// Whether its queries waited long for a read thread.
     pub fn was_swamped(&self) -> bool {
         self.taken.get().is_some_and(|&taken| taken > self.at + SWAMPED)
@@ -162,12 +179,10 @@ impl Queries {
     }
 
     fn decode(&mut self) -> Result<Decoded, Status> {
-        let Cleared { service, store, batches, .. } = &*self.cleared;
+        let Cleared { service, store, .. } = &*self.cleared;
         let count = self.left.min(TOGETHER);
         let (mut reads, mut tags) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        // If any has passed a barrier, all may be read as it is.
-        let staleness = batches.iter().map(|it| it.staleness).min().flatten();
-        let mut aimer = service.deeds.aimer(store, staleness);
+        let mut aimer = service.deeds.aimer(store, self.cleared.staleness());
         while reads.len().max(tags.len()) < TOGETHER
             && let Some(group) = self.groups.as_mut_slice().first_mut()
         {

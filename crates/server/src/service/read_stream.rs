@@ -8,22 +8,22 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::{Stream, TryStreamExt};
-use shardroot_store::{Bytes, Read, Reads, Scan, Store};
+use shardroot_store::{Bytes, Read, Scan, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::EncodedQueries;
 use tonic::Status;
 
+use super::answer_room::{room_to_decode, with_room};
 use super::answerer::{Job, Share};
 use super::queries::{Cleared, Queries, Query};
 use super::read_batches::Batch;
 use super::read_line::Origin;
 use super::read_threads::SHARE_QUERIES;
 use super::relay::is_damage;
-use super::replies::{Outlet, lone_reply, size_of_reply};
+use super::replies::{HELD_BYTES, Outlet, lone_reply};
 use super::reply_queue::{Queued, ReplyQueue};
 use super::{Service, stopped};
 use crate::net::Who;
-use crate::net::outflow::SMALL_ANSWER;
 use crate::runtimes::{Arrivals, seldom};
 
 /// About what a query's task takes, besides its reads.
@@ -68,7 +68,12 @@ impl Service {
                 while let Some(message) = messages.try_next().await? {
                     let now = Instant::now();
                     arrivals.note(now);
+                    let is_large = message.len() > HELD_BYTES;
                     service.gather(Batch::new(message, now, &outlet).await?);
+                    if is_large {
+                        // It has the room that it was received in until the next is asked for.
+                        drop(outlet.unanswered.acquire().await);
+                    }
                 }
                 Ok(())
             };
@@ -88,10 +93,16 @@ impl Service {
         self: &Arc<Self>,
         store: &Store,
         batches: Vec<Batch>,
-        left: Vec<EncodedQueries>,
+        mut left: Vec<EncodedQueries>,
         passed: Instant,
     ) {
-        let (cleared, mut groups) = (Cleared::new(self, store, batches, passed), left.into_iter());
+        let cleared = Cleared::new(self, store, batches, passed);
+        left.retain(|query| {
+            // The stream's room for batches bounds these.
+            let answer = |parts| Self::answer_wide(cleared.clone(), query.clone(), parts);
+            query.wide().map(answer).map(tokio::spawn).is_none()
+        });
+        let mut groups = left.into_iter();
         while groups.len() > 0 {
             let (mut share, mut taken) = (Vec::new(), 0);
             while taken < SHARE_QUERIES
@@ -114,51 +125,54 @@ impl Service {
         }
     }
 
-    /// Sends one reply. A large one needs room, in its stream and in the node. Nothing waits for
-    /// that with the answer in hand: it is dropped, and read again once there is room.
-    async fn answer_alone(&self, alone: Alone, later: Later) {
-        let (Alone { tag, store, outlet, .. }, memory) = (&alone, alone.store.memory());
-        let (mut later, mut room, mut room_for) = (later, None, SMALL_ANSWER);
-        while !outlet.sender.is_closed() {
-            if let Later::WithRoomFor(len) = later {
-                match outlet.unread.take_large(memory, len).await {
-                    Ok(taken) => (room, room_for) = (Some(taken), len),
-                    Err(no_room) => {
-                        return outlet
-                            .send_small(memory, lone_reply(store, *tag, Err(no_room), 0))
-                            .await;
-                    }
+    /// Sends one reply. A large one needs room, in its stream and in the node.
+    async fn answer_alone(&self, Alone { tag, store, reads, outlet }: &Alone, later: Later) {
+        let wanted = if let Later::WithRoomFor(len) = later { Some(len) } else { None };
+        let mut tries_ring = matches!(later, Later::OnARing);
+        let attempt = |most| {
+            let tries_ring = std::mem::take(&mut tries_ring);
+            async move {
+                if outlet.sender.is_closed() {
+                    return Err(stopped());
+                } else if tries_ring && let Some(answer) = self.read_on_ring(store, reads).await? {
+                    return Ok(Some(answer.into()));
                 }
+                // No node relays on a stream, so its queries may all be passed on.
+                self.read_cold(store.clone(), reads.clone(), &pb::Header::default(), most).await
             }
-            let answer = self.read_later(store, &alone.reads, later).await;
-            let len = size_of_reply(&answer);
-            if len > room_for {
-                drop(room);
-                room = outlet.unread.try_take_large(memory, len);
-            }
-            match room {
-                Some(room) => return outlet.send(lone_reply(store, *tag, answer, len), room).await,
-                None if len > SMALL_ANSWER => later = Later::WithRoomFor(len),
-                None => {
-                    return outlet.send_small(memory, lone_reply(store, *tag, answer, len)).await;
-                }
-            }
-        }
+        };
+        let encode = |answer, len| lone_reply(store, *tag, Ok(answer), len);
+        let answer = with_room((store.memory(), &outlet.unread), wanted, attempt, encode).await;
+        outlet.send_answer((store, *tag), answer).await;
     }
 
-    /// No node relays on a stream, so its queries may all be passed on.
-    async fn read_later(
-        &self,
-        store: &Store,
-        reads: &Arc<[Read]>,
-        later: Later,
-    ) -> Result<Reads, Status> {
-        if let Later::OnARing = later
-            && let Some(answer) = self.read_on_ring(store, reads).await?
-        {
-            return Ok(answer);
-        }
-        self.read_cold(store.clone(), reads.clone(), &pb::Header::default()).await
+    /// Answers a `query` of so many `parts`. It stays encoded until it has room, and again while its
+    /// answer waits for any.
+    async fn answer_wide(cleared: Arc<Cleared>, query: EncodedQueries, parts: usize) {
+        let Cleared { service, store, outlet, .. } = &*cleared;
+        let tag = match query.last_tag() {
+            Ok(tag) => tag,
+            Err(malformed) => return outlet.fail(malformed),
+        };
+        let attempt = |most| {
+            let (cleared, query) = (cleared.clone(), query.clone());
+            async move {
+                let room = room_to_decode(store.memory(), query.bytes(), parts).await;
+                if outlet.sender.is_closed() {
+                    return Err(stopped());
+                }
+                let decode = move || cleared.decode_wide(query);
+                let (store, reads) = service.on_slow_turn(decode).await??;
+                let mut built = service.read_placed(store, reads, &<_>::default(), most).await?;
+                if let Some(built) = &mut built {
+                    built.room.push(room);
+                }
+                Ok(built)
+            }
+        };
+        let encode = |answer, len| lone_reply(store, tag, Ok(answer), len);
+        let answer = with_room((store.memory(), &outlet.unread), None, attempt, encode).await;
+        outlet.send_answer((store, tag), answer).await;
     }
 }
 
@@ -178,7 +192,7 @@ impl Query {
         let (service, store) = (service.clone(), self.store().clone());
         let alone = Alone { tag: self.tag(), store, reads, outlet: outlet.clone() };
         if let Later::WithRoomFor(_) = later {
-            return outlet.hold_up(async move { service.answer_alone(alone, later).await });
+            return outlet.hold_up(async move { service.answer_alone(&alone, later).await });
         }
         outlet.soon(async move {
             let (outlet, memory) = (alone.outlet.clone(), alone.store.memory());
@@ -194,7 +208,7 @@ impl Query {
                         free => free.unwrap_or_else(|_| alone.store.clone()),
                     };
                 let _held = (_place, outlet.cold_turns.acquire().await);
-                service.answer_alone(Alone { store, ..alone }, later).await;
+                service.answer_alone(&Alone { store, ..alone }, later).await;
             });
         });
     }

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::Service;
+use super::answer_room::{Attempt, Built, room_to_work};
 use super::answerer::{Job, Lone};
 use super::relay::{Copy, is_damage};
 
@@ -22,10 +23,12 @@ const LIGHT_THREADS: RangeInclusive<usize> = 32..=128;
 const MEMORY_PER_THREAD: u64 = 4 << 20;
 /// So has a small machine, whose cores could not keep more of them busy.
 const THREADS_PER_CORE: usize = 8;
-/// The same for reads with large answers, which can be 32 MiB each.
+/// The same for reads that have large answers, or meet large blocks.
 const HEAVY_THREADS: usize = 4;
 /// How long a read waits for a thread or a ring before it is turned away.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
+/// More reads than this would keep a read thread from its quick jobs for too long.
+const RING_READS: usize = 1024;
 /// The most entries in one request's scans. A tiny entry takes a hundred times its size in memory.
 const SCAN_ENTRIES: usize = 1 << 20;
 
@@ -66,7 +69,8 @@ impl Service {
         self: &Arc<Self>,
         header: Option<pb::Header>,
         asked: Vec<pb::Read>,
-    ) -> Result<pb::ReadResponse, Status> {
+        most: usize,
+    ) -> Attempt {
         let (started, mut header, mut reads) =
             (Instant::now(), header.unwrap_or_default(), Vec::new());
         let group = header.group.take().map(Into::into);
@@ -75,39 +79,60 @@ impl Service {
         let mut aimer = self.deeds.aimer(&store, self.staleness_for(&header));
         let store =
             aimer.aim(group, &mut reads)?.map(|at| aimer.handles.swap_remove(at)).unwrap_or(store);
-        self.metrics.reads.inc();
-        let reads = Arc::<[Read]>::from(reads);
-        let answers = match self.read_soon(&store, &reads).await? {
-            Some(answers) => answers,
-            None => self.read_cold(store, reads, &header).await?,
-        };
-        self.metrics.read_seconds.observe(started.elapsed());
-        Ok(answers.into())
+        let built = self.read_placed(store, reads.into(), &header, most).await?;
+        if built.is_some() {
+            self.metrics.reads.inc();
+            self.metrics.read_seconds.observe(started.elapsed());
+        }
+        Ok(built)
     }
 
-    async fn read_soon(&self, store: &Store, reads: &Arc<[Read]>) -> Found {
+    /// Tries each way in turn, from the quickest, and holds about `most` bytes at most.
+    pub(super) async fn read_placed(
+        &self,
+        store: Store,
+        reads: Arc<[Read]>,
+        header: &pb::Header,
+        most: usize,
+    ) -> Attempt {
         // One get is less work than a change of thread.
         if let [Read::Get { .. }] = reads[..]
-            && let Some(answers) = found(store.read_at_hand(reads))?
+            && let Some(answers) = found(store.read_at_hand(&reads))?
         {
-            return Ok(Some(answers));
-        } else if let Some(answers) = self.read_on_ring(store, reads).await? {
-            return Ok(Some(answers));
+            return Ok(Some(answers.into()));
+        } else if reads.len() <= RING_READS
+            && let Some(answers) = self.read_on_ring(&store, &reads).await?
+        {
+            return Ok(Some(answers.into()));
         }
-        let (store, reads) = (store.clone(), reads.clone());
-        let large = |reply: Reply| move || drop(reply.send(found(store.read_cached(&reads))));
-        self.on_read_thread(|reply| Job::Slow(Box::new(large(reply)))).await
+        let own = (store.clone(), reads.clone());
+        let cached = move || found(own.0.read_cached_up_to(&own.1, most));
+        match self.on_slow_turn(cached).await?? {
+            Some(answers) => Ok(Some(answers.into())),
+            None => self.read_cold(store, reads, header, most).await,
+        }
     }
 
     pub(super) async fn read_on_ring(&self, store: &Store, reads: &Arc<[Read]>) -> Found {
         let (store, reads, since) = (store.clone(), reads.clone(), Instant::now());
-        self.on_read_thread(|reply| Job::Lone(Lone { store, reads, reply, since })).await
+        self.on_read_thread(|reply| Job::Lone(Lone { store, reads, reply, since })).await?
     }
 
-    async fn on_read_thread(&self, job: impl FnOnce(Reply) -> Job) -> Found {
-        let (reply, found) = oneshot::channel();
+    /// Runs `work`, which may take long but waits for nothing, behind a read thread's quick jobs.
+    pub(super) async fn on_slow_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        self.on_read_thread(|reply| Job::Slow(Box::new(move || drop(reply.send(work()))))).await
+    }
+
+    async fn on_read_thread<T>(
+        &self,
+        job: impl FnOnce(oneshot::Sender<T>) -> Job,
+    ) -> Result<T, Status> {
+        let (reply, done) = oneshot::channel();
         self.read_threads.submit(job(reply));
-        found.await.map_err(|error| Status::internal(error.to_string()))?
+        done.await.map_err(|error| Status::internal(error.to_string()))
     }
 
     /// Reads from the disk, or from another copy if this one is damaged.
@@ -116,10 +141,11 @@ impl Service {
         store: Store,
         reads: Arc<[Read]>,
         header: &pb::Header,
-    ) -> Result<Reads, Status> {
+        most: usize,
+    ) -> Attempt {
         let read = async {
-            self.read_disk(self.await_timers(store.clone(), Some(&reads)).await?, reads.clone())
-                .await
+            let store = self.await_timers(store.clone(), Some(&reads)).await?;
+            self.read_disk(store, reads.clone(), most).await
         };
         match read.await {
             Err(damage) if is_damage(&damage) && self.may_relay(header) => {
@@ -132,7 +158,7 @@ impl Service {
                     let request = pb::ReadRequest { header, reads: repeated(reads.clone()) };
                     async move { copy.read(request).await }
                 };
-                Ok(self.relay(&store, damage, ask).await?.try_into()?)
+                Ok(Some(Reads::try_from(self.relay(&store, damage, ask).await?)?.into()))
             }
             read => read,
         }
@@ -143,7 +169,9 @@ impl Service {
         &self,
         read: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
-        self.cold_threads.run(&self.cold_threads.light, read).await
+        let thread = timeout(PATIENCE, self.cold_threads.light.clone().acquire_owned()).await;
+        let thread = thread.map_err(|_| disk_is_behind())?;
+        super::blocking(move || (read(), thread).0).await
     }
 
     /// How far behind this copy may be, if a read with this `header` need pass no barrier.
@@ -155,27 +183,22 @@ impl Service {
 
     /// An answer that turns out to be large is dropped before it is built, and read again by one of
     /// a few threads.
-    async fn read_disk(&self, store: Store, reads: Arc<[Read]>) -> Result<Reads, Status> {
+    async fn read_disk(&self, store: Store, reads: Arc<[Read]>, most: usize) -> Attempt {
         self.metrics.cold_reads.inc();
         let threads = &self.cold_threads;
         let first = (store.clone(), reads.clone());
-        match threads.run(&threads.light, move || first.0.read_light(&first.1)).await? {
-            Some(answers) => Ok(answers),
-            None => threads.run(&threads.heavy, move || store.read(&reads)).await,
+        if let Some(answers) = self.read_lightly(move || first.0.read_light(&first.1)).await? {
+            return Ok(Some(answers.into()));
         }
-    }
-}
-
-impl ColdThreads {
-    async fn run<T: Send + 'static>(
-        &self,
-        permits: &Arc<Semaphore>,
-        read: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
-    ) -> Result<T, Status> {
-        let Ok(thread) = timeout(PATIENCE, permits.clone().acquire_owned()).await else {
-            return Err(disk_is_behind());
+        let turn = async {
+            (threads.heavy.clone().acquire_owned().await, room_to_work(store.memory()).await)
         };
-        super::blocking(move || (read(), thread).0).await
+        let (thread, room) = timeout(PATIENCE, turn).await.map_err(|_| disk_is_behind())?;
+        super::blocking(move || {
+            let found = (store.read_up_to(&reads, most), thread).0?;
+            Ok(found.map(|reads| Built { reads, room: vec![room] }))
+        })
+        .await
     }
 }
 
@@ -186,6 +209,8 @@ pub(super) fn parse(
     reads: &mut Vec<Read>,
 ) -> Result<Range<usize>, Status> {
     let start = reads.len();
+    let asked = asked.into_iter();
+    reads.reserve(asked.size_hint().0);
     for read in asked {
         reads.push(read.try_into()?);
     }

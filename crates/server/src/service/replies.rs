@@ -79,7 +79,7 @@ pub(super) fn put_reply(out: &mut Vec<u8>, tag: u64, answer: Result<Reads, Statu
     match answer {
         Ok(answer) => {
             start_reply(out, tag, len);
-            put_response(out, &answer);
+            put_response(out, answer);
         }
         Err(status) => put_failure(out, tag, status),
     }
@@ -130,7 +130,7 @@ impl Outgoing {
         let (len, to) = (size_of_reply(&answer), query.cleared());
         if len > SMALL_ANSWER {
             // Nothing waits for room with the answer in hand.
-            let Some(room) = to.outlet.unread.try_take_large(to.store.memory(), len) else {
+            let Some(room) = to.outlet.unread.try_take(to.store.memory(), len) else {
                 return query.answer_later(Later::WithRoomFor(len));
             };
             let (outlet, reply) =
@@ -238,8 +238,7 @@ impl Outlet {
             return;
         }
         put_reached(replies.buffer(), &reached(store));
-        let Some(room) = self.unread.try_take_small(store.memory(), replies.buffer().capacity())
-        else {
+        let Some(room) = self.unread.try_take(store.memory(), replies.buffer().capacity()) else {
             let (outlet, memory) = (self.clone(), store.memory().clone());
             return self.soon(async move { outlet.send_small(&memory, replies).await });
         };
@@ -252,6 +251,18 @@ impl Outlet {
     pub async fn send_small(&self, memory: &Memory, mut replies: Framed) {
         let room = self.unread.take_small(memory, replies.buffer().capacity());
         self.send(replies, room.await).await;
+    }
+
+    /// Sends what [`with_room`](super::answer_room::with_room) gave for the query `tag`.
+    pub async fn send_answer(
+        &self,
+        (store, tag): (&Store, u64),
+        answer: Result<(Framed, Option<Room>), Status>,
+    ) {
+        match answer.unwrap_or_else(|why| (lone_reply(store, tag, Err(why), 0), None)) {
+            (reply, Some(room)) => self.send(reply, room).await,
+            (reply, None) => self.send_small(store.memory(), reply).await,
+        }
     }
 
     /// Sends `replies` as one message, which holds `room` until the caller has it.

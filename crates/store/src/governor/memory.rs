@@ -2,6 +2,10 @@
 //!
 //! Each [`Use`] has a share of the budget, so that none can starve another. What is charged comes
 //! out of the block cache, and is given back when its [`Charge`] is dropped.
+//!
+//! Room is taken before large bytes are read, decoded or built. No holders can deadlock, since each
+//! waits only for a use that is listed after its own, and never twice for one. Work that finds its room
+//! too small drops all that it has, and starts again with more.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,20 +19,36 @@ use crate::limits;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Use {
-    /// Commits that a server has taken and not yet answered.
-    Commits,
-    /// Entries on their way to or from peers.
-    Peers,
     /// Reads, and their answers until those are sent.
     Readers,
     /// Changes that wait to be sent to watchers, and the chunks of dumps.
     Watchers,
+    /// Queries of thousands of reads, while those are decoded. Its holders wait for no caller.
+    Queries,
+    /// The same for the widest, which so keep none of those waiting.
+    WidestQueries,
+    /// Commits that a server has taken and not yet answered.
+    Commits,
+    /// Entries on their way to or from peers.
+    Peers,
+    /// What a thread holds while it reads large values. Its holders wait only for the disk.
+    Work,
     /// The keys that conditions and counters have lately read.
     Keys,
 }
 
 impl Use {
-    const ALL: [Self; 5] = [Self::Commits, Self::Peers, Self::Readers, Self::Watchers, Self::Keys];
+    const COUNT: usize = Self::Keys as usize + 1;
+    const ALL: [Self; Self::COUNT] = [
+        Self::Readers,
+        Self::Watchers,
+        Self::Queries,
+        Self::WidestQueries,
+        Self::Commits,
+        Self::Peers,
+        Self::Work,
+        Self::Keys,
+    ];
 
     /// Its share of `budget`. Even a tiny budget leaves room for ordinary traffic.
     fn share(self, budget: u64) -> u64 {
@@ -37,7 +57,11 @@ impl Use {
             Self::Commits => (budget / 8).clamp(8 << 20, 2 * limits::COMMIT_BYTES as u64),
             Self::Keys => (budget / 32).max(256 << 10),
             Self::Peers => (budget / 8).max(4 << 20),
-            Self::Readers | Self::Watchers => (budget / 16).max(4 << 20),
+            Self::Readers | Self::Watchers | Self::Queries | Self::WidestQueries => {
+                (budget / 16).max(4 << 20)
+            }
+            // Four threads can each have the largest value, and a little beside it.
+            Self::Work => (budget / 16).max(5 * limits::VALUE_BYTES as u64),
         }
     }
 }
@@ -47,10 +71,12 @@ impl Use {
 /// A use that holds nothing may take any one charge, so that the largest item always gets through.
 /// It therefore holds at most its share or one item, plus what [`force`](Self::force) adds.
 #[derive(Clone)]
-pub struct Memory([Arc<Share>; Use::ALL.len()]);
+pub struct Memory(Arc<[Arc<Share>; Use::COUNT]>);
 
 struct Share {
     limit: u64,
+    /// The most that must be free for one charge.
+    deposit: u64,
     state: Mutex<State>,
 }
 
@@ -58,7 +84,25 @@ struct Share {
 struct State {
     held: u64,
     /// Served in order, so that small charges cannot starve a large one.
-    waiting: VecDeque<(u64, oneshot::Sender<Charge>)>,
+    waiting: VecDeque<(u64, Waiter)>,
+}
+
+enum Waiter {
+    Task(oneshot::Sender<Charge>),
+    Call(Box<dyn FnOnce(Charge) + Send>),
+}
+
+impl Waiter {
+    fn has_left(&self) -> bool {
+        matches!(self, Self::Task(sender) if sender.is_canceled())
+    }
+
+    fn give(self, charge: Charge) {
+        match self {
+            Self::Task(sender) => drop(sender.send(charge)),
+            Self::Call(call) => call(charge),
+        }
+    }
 }
 
 /// Bytes that count against a share until this is dropped.
@@ -71,7 +115,12 @@ pub struct Charge {
 impl Memory {
     /// An empty account, with shares of `budget` bytes.
     pub fn new(budget: u64) -> Self {
-        Self(Use::ALL.map(|it| Arc::new(Share { limit: it.share(budget), state: <_>::default() })))
+        Self(Arc::new(Use::ALL.map(|it| {
+            // An answer cannot ask for the whole share, since some small ones are nearly always on their way.
+            let limit = it.share(budget);
+            let deposit = if it == Use::Readers { limit / 2 } else { u64::MAX };
+            Arc::new(Share { limit, deposit, state: <_>::default() })
+        })))
     }
 
     /// Charges `bytes` if they fit now, and nobody waits.
@@ -88,8 +137,15 @@ impl Memory {
             return charge;
         }
         let (share, (sender, receiver)) = (&self.0[what as usize], oneshot::channel());
-        share.change(|state| state.waiting.push_back((bytes, sender)));
+        share.change(|state| state.waiting.push_back((bytes, Waiter::Task(sender))));
         receiver.await.expect("a share outlives those that wait for it")
+    }
+
+    /// The same for code with no runtime. `call` runs on whichever thread makes the room, so it must
+    /// only start the work.
+    pub fn charge_then(&self, what: Use, bytes: u64, call: impl FnOnce(Charge) + Send + 'static) {
+        let waiter = (bytes, Waiter::Call(Box::new(call)));
+        self.0[what as usize].change(|state| state.waiting.push_back(waiter));
     }
 
     /// Charges `bytes` that are in memory already, whether or not they fit.
@@ -105,7 +161,7 @@ impl Memory {
 
     /// Whether a [`charge`](Self::charge) to `what` is waiting for room.
     pub fn is_wanted(&self, what: Use) -> bool {
-        self.0[what as usize].state.lock().waiting.iter().any(|(_, sender)| !sender.is_canceled())
+        self.0[what as usize].state.lock().waiting.iter().any(|(_, waiter)| !waiter.has_left())
     }
 
     /// The bytes that `what` may hold.
@@ -121,7 +177,7 @@ impl Memory {
 
 impl Share {
     fn fits(&self, state: &State, bytes: u64) -> bool {
-        state.held == 0 || state.held.saturating_add(bytes) <= self.limit
+        state.held == 0 || state.held.saturating_add(bytes.min(self.deposit)) <= self.limit
     }
 
     fn take(self: &Arc<Self>, state: &mut State, bytes: u64) -> Charge {
@@ -133,17 +189,17 @@ impl Share {
     fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
         let (mut state, mut served) = (self.state.lock(), Vec::new());
         change(&mut state);
-        while let Some((bytes, sender)) = state.waiting.front()
-            && (sender.is_canceled() || self.fits(&state, *bytes))
+        while let Some((bytes, waiter)) = state.waiting.front()
+            && (waiter.has_left() || self.fits(&state, *bytes))
         {
-            let (bytes, sender) = state.waiting.pop_front().expect("it has a front");
-            if !sender.is_canceled() {
-                served.push((sender, self.take(&mut state, bytes)));
+            let (bytes, waiter) = state.waiting.pop_front().expect("it has a front");
+            if !waiter.has_left() {
+                served.push((waiter, self.take(&mut state, bytes)));
             }
         }
         // A charge that its waiter no longer wants is dropped here, which takes the lock.
         drop(state);
-        served.into_iter().for_each(|(sender, charge)| drop(sender.send(charge)));
+        served.into_iter().for_each(|(waiter, charge)| waiter.give(charge));
     }
 }
 
@@ -198,6 +254,19 @@ mod tests {
         drop((large, reading));
         let held = Vec::from_iter(std::iter::from_fn(|| memory.try_charge(Use::Peers, MIB)));
         assert_eq!(held.len(), 8);
+    }
+
+    #[test]
+    fn one_large_answer_passes_the_share_beside_small_ones_and_a_second_waits_for_it() {
+        let (memory, (tell, told)) = (Memory::new(64 * MIB), std::sync::mpsc::channel());
+        let _small = memory.force(Use::Readers, MIB);
+        for _ in 0..2 {
+            let tell = tell.clone();
+            memory.charge_then(Use::Readers, 64 * MIB, move |it| tell.send(it).unwrap());
+        }
+        assert_eq!(memory.held(Use::Readers), 65 * MIB);
+        drop(told.try_recv().unwrap());
+        assert_eq!(told.try_recv().unwrap().bytes(), 64 * MIB);
     }
 
     #[test]

@@ -70,7 +70,7 @@ impl Trees {
 
     pub fn read(&self, view: &View, reads: &[Read]) -> Result<Reads> {
         let tree_of = |shard| Ok(self.load(view, shard)?.tree.clone());
-        match read::answer(&self.forest, tree_of, reads, view.head(), Reach::Disk)? {
+        match read::answer(&self.forest, tree_of, reads, view.head(), (Reach::Disk, usize::MAX))? {
             Lookup::Found(found) => Ok(found),
             _ => unreachable!("the disk is in reach, and these trees' tables never change"),
         }

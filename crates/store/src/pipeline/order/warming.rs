@@ -18,7 +18,7 @@ use crate::pipeline::resolve::{Need, Request, Stop, Stored};
 use crate::pipeline::sweeps::{PAGE, Scout};
 use crate::shared::Shared;
 use crate::tree::{Reach, Tree};
-use crate::{Seq, ShardId};
+use crate::{Seq, ShardId, Use, limits};
 
 /// The errands that share a thread, and whose requests reach the disk together.
 const TOGETHER: usize = 32;
@@ -92,11 +92,11 @@ impl Errand {
     }
 
     /// The order stage meets any error again, and answers with it.
-    fn run(&self, trees: &mut TreeReader<'_>) {
-        let _ = self.read_keys(trees);
-        if self.reads_expiry {
-            let _ = trees.get(RULES_SHARD, &[]);
-        }
+    /// Says whether that was all within the reach of `trees`.
+    fn run(&self, trees: &mut TreeReader<'_>) -> bool {
+        let keys = self.read_keys(trees);
+        let rules = if self.reads_expiry { trees.get(RULES_SHARD, &[]).map(drop) } else { Ok(()) };
+        ![keys, rules].iter().any(|it| matches!(it, Err(Stop::Cold)))
     }
 
     /// Does all of it on a ring, or says that it cannot.
@@ -192,11 +192,27 @@ impl Pipeline {
     fn run_alone(self: &Arc<Self>, errand: Errand) {
         let pipeline = self.clone();
         self.shared.env.spawn(Pool::Wait, move || {
-            errand.run(&mut TreeReader::new(&pipeline.shared, Reach::Disk));
-            match errand.scout(&pipeline.shared, PAGE.1) {
+            let is_light = errand.run(&mut TreeReader::new(&pipeline.shared, Reach::Light));
+            match is_light && errand.scout.is_none() {
                 true => pipeline.end_errand(&errand),
-                false => pipeline.scout_in_turn(errand),
+                false => pipeline.run_with_room(errand),
             }
+        });
+    }
+
+    /// For one that may meet large values. It holds one page of those at a time.
+    fn run_with_room(self: &Arc<Self>, errand: Errand) {
+        let (pipeline, bytes) = (self.clone(), (PAGE.1 + limits::VALUE_BYTES) as u64);
+        self.shared.governor.memory.charge_then(Use::Work, bytes, move |room| {
+            pipeline.clone().shared.env.spawn(Pool::Wait, move || {
+                errand.run(&mut TreeReader::new(&pipeline.shared, Reach::Disk));
+                let is_done = errand.scout(&pipeline.shared, PAGE.1);
+                drop(room);
+                match is_done {
+                    true => pipeline.end_errand(&errand),
+                    false => pipeline.scout_in_turn(errand),
+                }
+            });
         });
     }
 
