@@ -13,6 +13,7 @@ mod layers;
 mod local_cluster;
 mod logs;
 mod manual;
+mod memory;
 mod moving;
 mod observe;
 mod requests;

@@ -14,6 +14,7 @@ use hyper::body::{Buf, Bytes, Frame};
 use shardroot_wire::{Malformed, PREFIX, check_length};
 use tonic::{Status, body::Body};
 
+use super::arrival::Arrival;
 use super::inflow::Inflow;
 use super::parts;
 use super::room::{Held, Holders, Rooms};
@@ -34,13 +35,15 @@ pub(super) struct Meter {
     /// What is left to pass on of the current message.
     remaining: usize,
     held: Option<Held>,
+    /// Set for a stream of commits.
+    pub arrival: Option<Arrival>,
 }
 
 impl Meter {
     pub fn new((call, body): (Uri, Inflow), rooms: &Arc<Rooms>, holders: &Holders) -> Self {
         let (rooms, holders) = (rooms.clone(), holders.clone());
         let (unread, prefix, remaining, held) = Default::default();
-        Self { body, call, rooms, holders, unread, prefix, remaining, held }
+        Self { body, call, rooms, holders, unread, prefix, remaining, held, arrival: None }
     }
 
     /// The body of a call with one request, which holds its room until the body has ended.
@@ -89,6 +92,9 @@ impl Meter {
             if whole {
                 let message = if gathered.is_empty() { piece } else { gathered.into() };
                 parts::check(self.call.path(), &message[PREFIX..])?;
+                if self.held.is_some() {
+                    self.arrival.iter().for_each(|it| it.resize(message.len()));
+                }
                 return Ok(Some(message));
             }
         }
@@ -99,7 +105,10 @@ impl Meter {
     async fn next(&mut self) -> Result<Option<Bytes>, Status> {
         while self.unread.is_empty() {
             let frame = match &mut self.held {
-                Some(held) => held.await_more(self.remaining, self.body.frame()).await?,
+                Some(held) => {
+                    let more = held.await_more(self.remaining, self.body.frame());
+                    Box::pin(Arrival::during(self.arrival.as_ref(), more)).await?
+                }
                 None => self.body.frame().await,
             };
             let Some(frame) = frame else { return Ok(None) };
@@ -129,7 +138,11 @@ impl Meter {
         if length > SMALL {
             // Waiting for room while holding some could leave every caller waiting.
             self.held = None;
-            self.held = Some(self.rooms.reserve(length, &self.holders).await?);
+            if let Some(arrival) = &self.arrival {
+                arrival.begin(length).await;
+            }
+            let room = self.rooms.reserve(length, &self.holders);
+            self.held = Some(Box::pin(Arrival::during(self.arrival.as_ref(), room)).await?);
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Connections: accepting them, and deciding what each may do and hold.
 
 mod access;
+mod arrival;
 mod caller;
 mod direct;
 mod encoding;
@@ -42,6 +43,7 @@ use tonic::{Status, body::Body, service::Routes};
 use tower::Service as _;
 
 pub use access::Access;
+pub(crate) use arrival::Arrival;
 pub(crate) use outgoing::{Carried, Label};
 pub use permit::Permit;
 pub(crate) use streams::{Framed, frame};
@@ -257,7 +259,7 @@ impl Front {
 
     fn dispatch(
         &self,
-        request: Request<Inflow>,
+        mut request: Request<Inflow>,
         caller: &Caller,
     ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
         let path = request.uri().path();
@@ -277,7 +279,10 @@ impl Front {
             "/shardroot.v1.Store/CommitStream" => {
                 let share = caller.share(&self.service.shares, request.headers());
                 let stream = self.service.tasks.open(&caller.who, Task::of(request.headers()));
-                let batches = counted(request, |it| Asked::CommitBatch(it));
+                let arrival =
+                    Arrival::new(self.service.replica.store().map(|it| it.memory().clone()));
+                request.extensions_mut().insert(arrival.clone());
+                let batches = (counted(request, |it| Asked::CommitBatch(it)), arrival);
                 let (pump, replies) =
                     self.service.commit_stream(batches, stream, caller.who.clone(), share);
                 tokio::spawn(pump);
@@ -344,8 +349,10 @@ impl Front {
         caller: &Caller,
         gate: Option<Gate>,
     ) -> impl Stream<Item = Result<Bytes, Status>> + use<> {
-        let (head, body) = request.into_parts();
-        let messages = streams::encoded_requests(self.meter(&head.uri, body, caller));
+        let (mut head, body) = request.into_parts();
+        let mut meter = self.meter(&head.uri, body, caller);
+        meter.arrival = head.extensions.remove();
+        let messages = streams::encoded_requests(meter);
         let check = gate.map(|gate| Box::new(self.checker(gate, caller, head.uri)));
         messages.map(move |message| check.iter().try_fold(message?, |it, check| check(it)))
     }

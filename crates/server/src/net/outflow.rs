@@ -47,7 +47,7 @@ pub(crate) fn holding(
     Bytes::from_owner(Held { answer, _room: room })
 }
 
-fn no_room() -> Status {
+pub(crate) fn no_room() -> Status {
     Status::resource_exhausted(
         "overloaded: too many large answers are on their way; read fewer at once",
     )

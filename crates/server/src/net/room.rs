@@ -14,7 +14,7 @@ use tonic::Status;
 const MAIN_ROOM: usize = 3 * MAX_MESSAGE_BYTES;
 /// More room for those of an ordinary batch's size, so that they never queue behind the largest.
 const SIDE_ROOM: usize = 16 << 20;
-const ORDINARY: usize = 2 << 20;
+pub(super) const ORDINARY: usize = 2 << 20;
 /// How long a message may hold room while none of it comes.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// While others wait, it may also fall only that far behind this many bytes a second.
@@ -22,7 +22,7 @@ const LEAST_RATE: f64 = (16 << 10) as f64;
 /// A message that has held room for `PATIENCE`, and since come at fewer bytes a second, is slow.
 const SLOW_RATE: f64 = (4 << 20) as f64;
 /// How long to wait before asking again whether to give way.
-const PATIENCE: Duration = Duration::from_millis(250);
+pub(super) const PATIENCE: Duration = Duration::from_millis(250);
 
 pub(super) struct Rooms {
     main: Arc<Room>,

@@ -4,13 +4,15 @@
 //! that needs more drops all that it has, waits for more room, and starts again. Every read that is
 //! too much for a ring passes [`with_room`].
 
+use std::sync::LazyLock;
+
 use shardroot_store::{Charge, Memory, Read, Reads, Use, limits};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::response_len;
 use tonic::Status;
 
 use crate::net::Framed;
-use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, fit};
+use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, fit, no_room};
 
 /// Each attempt may hold this many times as much as the last, so those that fail cost little.
 const GROWTH: usize = 8;
@@ -54,15 +56,19 @@ pub(super) async fn room_to_decode(memory: &Memory, bytes: usize, parts: usize) 
 
 /// Makes `attempt`s, each told the most that it may hold, until an answer fits its room. A small one
 /// comes with none. `wanted` is the size that an earlier attempt has found.
+///
+/// `unread` is the stream's allowance. A single call has none, and is refused if its answer finds no room.
 pub(super) async fn with_room<F: Future<Output = Attempt>>(
-    (memory, unread): (&Memory, &Allowance),
+    (memory, unread): (&Memory, Option<&Allowance>),
     mut wanted: Option<usize>,
     mut attempt: impl FnMut(usize) -> F,
     encode: impl FnOnce(Reads, usize) -> Framed,
 ) -> Result<(Framed, Option<Room>), Status> {
+    let (is_single, own) = (unread.is_none(), LazyLock::new(|| Allowance::new(1)));
+    let unread = || unread.unwrap_or_else(|| &own);
     loop {
         let room = match wanted {
-            Some(bytes) => Some(unread.take_large(memory, bytes).await?),
+            Some(bytes) => Some(unread().take_large(memory, bytes).await?),
             None => None,
         };
         let most = wanted.unwrap_or(0).max(unreserved(memory));
@@ -72,11 +78,13 @@ pub(super) async fn with_room<F: Future<Output = Attempt>>(
         };
         let len = response_len(&built.reads);
         let mut room =
-            room.or_else(|| (len > SMALL_ANSWER).then(|| unread.try_take(memory, len))?);
+            room.or_else(|| (len > SMALL_ANSWER).then(|| unread().try_take(memory, len))?);
         if room.is_some() || len <= SMALL_ANSWER {
             let framed = encode(built.reads, len);
             room.iter_mut().for_each(|room| fit(room, len));
             return Ok((framed, room));
+        } else if is_single {
+            return Err(no_room());
         }
         wanted = Some(len);
     }

@@ -25,7 +25,7 @@ use super::identities::{Reached, mark_identity, receipt_moves};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
-use crate::net::{Carried, Who};
+use crate::net::{Arrival, Carried, Who};
 use crate::pool::Posted;
 use crate::runtimes::{Arrivals, seldom};
 use crate::shares::{Pass, Share, Usher};
@@ -180,7 +180,7 @@ impl Service {
     /// whatever became of it elsewhere. The project's clients follow a group only on that answer.
     pub fn commit_stream<S: Stream<Item = Result<Bytes, Status>>>(
         self: &Arc<Self>,
-        batches: S,
+        batches: (S, Arrival),
         stream: Unbound,
         who: Who,
         share: Share,
@@ -208,7 +208,7 @@ impl Service {
     /// Submits a stream's commits in order. It pushes back by not reading.
     async fn pump(
         self: &Arc<Self>,
-        batches: impl Stream<Item = Result<Bytes, Status>>,
+        (batches, arrival): (impl Stream<Item = Result<Bytes, Status>>, Arrival),
         unbound: Unbound,
         who: &Who,
         share: &Share,
@@ -244,6 +244,7 @@ impl Service {
                 false => share.join(cost, room).come().await.into(),
             };
             let taken = self.take(&store, pass, who, at).await;
+            arrival.end();
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store, &*self.replica));
             let follow = (0..count).map(|_| false.into()).collect();

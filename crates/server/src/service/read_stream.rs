@@ -142,7 +142,8 @@ impl Service {
             }
         };
         let encode = |answer, len| lone_reply(store, *tag, Ok(answer), len);
-        let answer = with_room((store.memory(), &outlet.unread), wanted, attempt, encode).await;
+        let answer =
+            with_room((store.memory(), Some(&outlet.unread)), wanted, attempt, encode).await;
         outlet.send_answer((store, *tag), answer).await;
     }
 
@@ -171,7 +172,7 @@ impl Service {
             }
         };
         let encode = |answer, len| lone_reply(store, tag, Ok(answer), len);
-        let answer = with_room((store.memory(), &outlet.unread), None, attempt, encode).await;
+        let answer = with_room((store.memory(), Some(&outlet.unread)), None, attempt, encode).await;
         outlet.send_answer((store, tag), answer).await;
     }
 }

@@ -11,7 +11,7 @@ use tonic::Result;
 
 use super::Service;
 use super::answer_room::{room_to_decode, with_room};
-use crate::net::outflow::{Allowance, holding};
+use crate::net::outflow::holding;
 use crate::net::{Carried, Framed, Who, frame};
 use crate::shares::Share;
 use crate::top::Asked;
@@ -100,7 +100,7 @@ impl Service {
             put(framed.buffer(), answers);
             framed
         };
-        let (reply, room) = with_room((memory, &Allowance::new(1)), None, attempt, encode).await?;
+        let (reply, room) = with_room((memory, None), None, attempt, encode).await?;
         let room = room.map_or_else(|| memory.force(Use::Readers, reply.len() as u64), |it| it.1);
         Ok(holding(reply.into_vec(), room))
     }

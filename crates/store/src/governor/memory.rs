@@ -27,6 +27,8 @@ pub enum Use {
     Queries,
     /// The same for the widest, which so keep none of those waiting.
     WidestQueries,
+    /// Large commits on streams, from before their bytes are read until they are taken.
+    Arrivals,
     /// Commits that a server has taken and not yet answered.
     Commits,
     /// Entries on their way to or from peers.
@@ -44,6 +46,7 @@ impl Use {
         Self::Watchers,
         Self::Queries,
         Self::WidestQueries,
+        Self::Arrivals,
         Self::Commits,
         Self::Peers,
         Self::Work,
@@ -54,7 +57,9 @@ impl Use {
     fn share(self, budget: u64) -> u64 {
         match self {
             // With the most, the largest commit fits with as much again beside it.
-            Self::Commits => (budget / 8).clamp(8 << 20, 2 * limits::COMMIT_BYTES as u64),
+            Self::Commits | Self::Arrivals => {
+                (budget / 8).clamp(8 << 20, 2 * limits::COMMIT_BYTES as u64)
+            }
             Self::Keys => (budget / 32).max(256 << 10),
             Self::Peers => (budget / 8).max(4 << 20),
             Self::Readers | Self::Watchers | Self::Queries | Self::WidestQueries => {

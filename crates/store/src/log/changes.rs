@@ -4,7 +4,7 @@ use shardroot_types::Change;
 
 use crate::format::batch::Batch;
 use crate::format::entry::{self, LoggedOp};
-use crate::{Op, Seq, ShardId};
+use crate::{Bytes, Op, Seq, ShardId};
 
 /// Deals the shards' operations back out to their commits. `None` if they do not come out even.
 pub fn changes_of(batch: &Batch) -> Option<Vec<Change>> {
@@ -14,10 +14,18 @@ pub fn changes_of(batch: &Batch) -> Option<Vec<Change>> {
                 .flat_map(|entry| entry.decoded().map(move |op| (entry.seq, op)))
         })
         .collect();
+    let large = batch.data.len().max(1 << 20);
     let mut take = |seq: Seq, shard: ShardId| -> Option<Op> {
         let part = batch.parts.binary_search_by_key(&shard, |part| part.shard).ok()?;
         let (found, op): (Seq, LoggedOp) = queues[part].next()?;
-        (found == seq).then(|| op.to_op(shard))
+        (found == seq).then(|| match op {
+            // A large value is worth keeping its batch for.
+            LoggedOp::Put { key, value, version: None } if 8 * value.len() > large => {
+                let (key, value) = (Bytes::copy_from_slice(key), batch.data.slice_ref(value));
+                Op::Put { shard, key, value }
+            }
+            op => op.to_op(shard),
+        })
     };
     let summary = &batch.summary;
     let change = |(shards, seq): (Vec<ShardId>, Seq)| {

@@ -378,9 +378,9 @@ pub fn batch_of(files: &Files, record: &Record, mut copies: &[u8]) -> Result<Bat
                 copies.split_off(..part.len as usize).expect("decode checked the lengths"),
             );
         } else {
-            data.extend(
-                files.open(source.file, Mode::Read)?.read(source.offset, part.len as usize)?,
-            );
+            let read =
+                files.open(source.file, Mode::Read)?.read(source.offset, part.len as usize)?;
+            if data.is_empty() { data = read } else { data.extend(read) }
         }
         let last_seq = entry::check(&data[start..], part.shard, record.summary.base_seq());
         if !last_seq.is_ok_and(|seq| seq <= record.header.seq) {

@@ -32,6 +32,8 @@ pub(super) struct Merges {
     depths: BTreeSet<(usize, ShardId)>,
     /// Keys in all tables.
     records: u64,
+    /// The floors of all shards.
+    floors: usize,
     /// What all tables take.
     pub room: Room,
     /// Bytes that the merges which are due or begun have yet to read.
@@ -62,6 +64,7 @@ struct Shard {
 #[derive(Clone, Copy, Default)]
 struct Counted {
     records: u64,
+    floors: usize,
     room: Room,
     debt: u64,
     /// Its rank and its depth, if it is in the queue.
@@ -208,6 +211,7 @@ impl Shard {
         let merges = self.claims.iter().chain(&proposal);
         Counted {
             records: self.tables.totals().records,
+            floors: self.tables.expiry.floor_count(),
             room: self.tables.tables().map(|table| Room::file(table.size)).sum(),
             debt: merges.map(|claim| claim.merge.bytes_left(&self.tables)).sum(),
             queued: self.queued_at.map(|queued_at| (Self::rank(queued_at, depth), depth)),
@@ -260,6 +264,7 @@ impl Merges {
             failed,
             depths,
             records: 0,
+            floors: 0,
             room: Room::NONE,
             debt: 0,
         }
@@ -267,7 +272,14 @@ impl Merges {
 
     /// Notes a shard's new tables.
     pub fn set_tables(&mut self, shard: ShardId, tables: TableSet, flushed: Seq, now: Duration) {
+        let mean = self.floors / self.shards.len().max(1);
+        let most_floors =
+            if self.floors > self.budget.floors() { mean } else { self.budget.floors() };
         self.change(shard, now, |state| {
+            // Only a merge of all its runs ends a floor that hides nothing.
+            if tables.expiry.floor_count() > most_floors.max(state.counted.floors) {
+                state.wanted.get_or_insert(flushed);
+            }
             if (1..flushed).contains(&state.flushed) {
                 state.flush_bytes =
                     tables.runs().first().filter(|run| run.seq == flushed).map_or(0, Run::bytes);
@@ -453,6 +465,7 @@ impl Merges {
             state.count(policy::stagger(self.budget.upper_share(self.records), shard, oldest), now);
         let old = std::mem::replace(&mut state.counted, new);
         self.records = self.records - old.records + new.records;
+        self.floors = self.floors - old.floors + new.floors;
         self.room = self.room - old.room + new.room;
         self.debt = self.debt - old.debt + new.debt;
         if let Some((rank, depth)) = old.queued {

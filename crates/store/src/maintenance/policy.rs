@@ -85,6 +85,12 @@ impl Budget {
         (self.0 / 16).max(16 << 20)
     }
 
+    /// Beyond so many floors in all, shards are merged to be rid of theirs. With its copies in catalogues,
+    /// each takes about 512 bytes.
+    pub fn floors(self) -> usize {
+        (self.0 / 4 / 512).max(4096) as usize
+    }
+
     /// Less garbage than this is not worth a write.
     pub fn least_garbage(self) -> u64 {
         (self.0 / 16).min(4 << 10)

@@ -20,6 +20,8 @@ pub(super) struct Stored {
     pub record: Record,
     pub copies: Bytes,
     changes: OnceLock<Vec<Change>>,
+    /// Feeds that want them at once wait for one to decode them.
+    decoding: Mutex<()>,
 }
 
 /// Recent records by index.
@@ -58,7 +60,12 @@ impl Batches {
         }
         let stored = self.cache.get_or_insert_with(&index, || {
             read().map(|(record, copies)| {
-                Arc::new(Stored { record, copies, changes: OnceLock::new() })
+                Arc::new(Stored {
+                    record,
+                    copies,
+                    changes: OnceLock::new(),
+                    decoding: Mutex::new(()),
+                })
             })
         })?;
         if stored.memory() > self.cached_bytes {
@@ -77,6 +84,7 @@ impl Stored {
     }
 
     pub fn changes(&self, files: &Files) -> Result<&[Change]> {
+        let _turn = self.changes.get().is_none().then(|| self.decoding.lock());
         if let Some(changes) = self.changes.get() {
             return Ok(changes);
         }

@@ -32,6 +32,8 @@ pub(super) struct Draft {
     /// When it is ordered, and whether any of its commits has needed that.
     pub moment: Moment,
     pub is_timed: bool,
+    /// The bytes that its commits have beyond what their callers sent.
+    pub added: usize,
 }
 
 struct Drafted {
@@ -49,7 +51,7 @@ impl Draft {
 
     pub fn begin(&mut self, base_seq: Seq, moment: Moment) {
         (self.base_seq, self.skipped, self.size) = (base_seq, 0, 0);
-        (self.moment, self.is_timed) = (moment, false);
+        (self.moment, self.is_timed, self.added) = (moment, false, 0);
         self.commits.clear();
         self.entries.clear();
     }

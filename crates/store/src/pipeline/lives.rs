@@ -12,6 +12,7 @@
 //! A commit pays nothing until the partition's clock runs, and then a cached flag for each shard
 //! and class of keys that has never had a timer.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardroot_types::stored::{self, Pieces};
@@ -44,6 +45,9 @@ pub(super) struct Marks {
     /// The keys that are past their deadlines, by what their timers share.
     pub overdue: BTreeMap<Vec<u8>, BTreeMap<Due, Vec<u8>>>,
 }
+
+/// A key, and its shard.
+type Name<'a> = (ShardId, Cow<'a, [u8]>);
 
 /// Where a copy lies.
 #[derive(Clone, Copy)]
@@ -277,7 +281,8 @@ pub(super) fn amend(
     let (first, mut flags) = (layout.first_shard, Flags::default());
     let (mut void, mut added, mut raised) = (BTreeSet::new(), born, BTreeSet::new());
     let delete = |shard, key: Vec<u8>| Op::Delete { shard, key: key.into() };
-    for ((shard, key), life) in &lives {
+    for ((shard, key), life) in lives {
+        let (shard, key) = (&shard, &key[..]);
         let (last, count) = (life.last(), added.len());
         for due in life.set.iter().copied().chain(life.stored).filter(|it| Some(*it) != last) {
             let timer = due.timer(key);
@@ -380,7 +385,7 @@ fn births(
             continue;
         };
         if let Some(birth) = index::birth(key).filter(|_| !is_appended(shard, key))
-            && !done.has(&(shard, key.to_vec()), seq, earlier)?
+            && !done.has(&(shard, key.into()), seq, earlier)?
         {
             born.insert((shard, birth));
         }
@@ -392,20 +397,20 @@ fn births(
 }
 
 /// The lives of the keys that have a mark or get a timer, after all of `ops`.
-fn follow(
-    ops: &[(ShardId, LoggedOp<'_>)],
+fn follow<'a>(
+    ops: &[(ShardId, LoggedOp<'a>)],
     (request, ahead): (&Request, Ahead),
     (layout, seq, indexes): (Layout, Seq, bool),
     earlier: &mut impl Earlier,
-) -> Result<BTreeMap<(ShardId, Vec<u8>), Life>, Stop> {
-    let named = |&(shard, op): &(ShardId, LoggedOp<'_>)| match op {
+) -> Result<BTreeMap<Name<'a>, Life>, Stop> {
+    let named = |&(shard, op): &(ShardId, LoggedOp<'a>)| match op {
         LoggedOp::Put { key, value, .. }
             if indexes && value.starts_with(b"/") && Due::of(key).is_some() =>
         {
             let target = index::target(key, value);
-            Some(((layout.shard_of(&target), target), Due::of(key)))
+            Some(((layout.shard_of(&target), Cow::Owned(target)), Due::of(key)))
         }
-        LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => Some(((shard, key.to_vec()), None)),
+        LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => Some(((shard, key.into()), None)),
         _ => None,
     };
     let names = Vec::from_iter(ops.iter().map(named));
@@ -480,7 +485,7 @@ impl Done {
     /// Whether they leave that key there.
     fn has(
         &mut self,
-        (shard, key): &(ShardId, Vec<u8>),
+        (shard, key): &Name<'_>,
         seq: Seq,
         earlier: &mut impl Earlier,
     ) -> Result<bool, Stop> {

@@ -57,7 +57,9 @@ impl Ended<'_> {
         (sweeps, plan): (&[Sweep], Option<&Plan>),
         earlier: &mut impl Earlier,
     ) -> Result<(), Stop> {
-        let mut left = if plan.is_none() && earlier.may_wait() { PAGE.0 } else { usize::MAX };
+        let is_unaided = plan.is_none() && earlier.may_wait();
+        let (mut left, most_passed) =
+            if is_unaided { (PAGE.0, self.passed + PAGE.1) } else { (usize::MAX, usize::MAX) };
         for (nth, sweep) in sweeps.iter().enumerate() {
             let blamed @ (shard, _) = (sweep.scan.shard, &sweep.key[..]);
             let stretches = match plan {
@@ -74,7 +76,7 @@ impl Ended<'_> {
                         true => self.keep((shard, key), (value, *version), blamed.1)?,
                         false => self.pass(blamed, key.len() + value.len())?,
                     }
-                    Ok(left > 0)
+                    Ok(left > 0 && self.passed <= most_passed)
                 };
                 if !walk(scan, |it| earlier.scan(it), each)? {
                     return Err(Stop::Cold);

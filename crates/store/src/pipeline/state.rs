@@ -102,6 +102,8 @@ pub(crate) struct State {
     pub(super) warmed: bool,
     /// Commits that wait for cold reads, or behind one that does.
     pub(super) parked: Load,
+    /// By index, what the order stage has added to recent batches.
+    added: VecDeque<(u64, usize)>,
     pub(super) held: bool,
     /// The next commit is a put whose room is on its way.
     pub awaits_room: bool,
@@ -168,6 +170,7 @@ impl State {
             compactions: VecDeque::new(),
             warmed: false,
             parked: Load::default(),
+            added: VecDeque::new(),
             held: false,
             awaits_room: false,
             is_winding_down: false,
@@ -403,6 +406,19 @@ impl State {
         self.queue.take(batching::most((self.ordered_index - self.saved_index) as usize))
     }
 
+    /// Notes that the order stage has added so many `bytes` to the new batch at `index`.
+    pub(super) fn note_added(&mut self, index: u64, bytes: usize) {
+        let unsaved = self.saved_index + 1..index;
+        self.added.retain(|it| unsaved.contains(&it.0));
+        self.added.extend((bytes > 0).then_some((index, bytes)));
+    }
+
+    fn has_added_much(&self) -> bool {
+        let unsaved = self.saved_index + 1..=self.ordered_index;
+        let added = self.added.iter().filter(|it| unsaved.contains(&it.0));
+        added.map(|it| it.1).sum::<usize>() >= batching::MOST_ADDED
+    }
+
     pub(super) fn new_ticket(&mut self) -> u64 {
         self.tickets += 1;
         self.tickets
@@ -443,7 +459,7 @@ impl State {
             unsynced: (self.ordered_index - self.durable_index) as usize,
             unconfirmed: self.durable_index.saturating_sub(self.commit_index) as usize,
         };
-        let is_held = self.held || self.awaits_room;
+        let is_held = self.held || self.awaits_room || self.has_added_much();
         !(self.notes.is_empty() && self.compactions.is_empty())
             || (has_commits && !is_held && self.batching.is_due(self.queue.len(), under_way, now))
     }

@@ -15,8 +15,10 @@ use crate::{Bytes, Item, Page, Scan, Seq, limits};
 
 /// The keys and the bytes in the first page of a range. Later ones have more keys.
 pub(super) const PAGE: (usize, usize) = (256, 1 << 20);
-/// A stretch ends once so many keys in a row stay.
-const GAP: usize = 32;
+/// A stretch ends once so many keys in a row stay, or so many bytes.
+const GAP: (usize, usize) = (32, 64 << 10);
+/// Once a plan's stretches have so many bytes that stay, any key that stays ends one.
+const MOST_PASSED: usize = limits::READ_BYTES / 2;
 
 /// What a range delete or an expiry ends.
 pub(super) struct Sweep {
@@ -115,22 +117,27 @@ impl Scout {
 
     /// Makes the plan, or says that this takes more than `most` bytes. The order stage meets any error again.
     pub fn run(&self, read: impl Fn(&Scan) -> Result<Page, Stop>, most: usize) -> bool {
-        let (mut plan, mut seen) = (Vec::new(), 0);
+        let (mut plan, mut seen, mut passed) = (Vec::new(), 0, 0);
         for (nth, sweep) in self.sweeps.iter().enumerate() {
-            let (mut stretches, mut gap) = (Vec::<Scan>::new(), GAP);
+            let (mut stretches, mut gap) = (Vec::<Scan>::new(), (0, 0));
             let (own, mut ended) = (|| sweep.scan.clone(), 0);
             let walked = walk(&sweep.scan, &read, |item @ Item { key, value, .. }| {
                 seen += key.len() + value.len();
                 if sweep.ends(item) {
                     ended += preserved::size(key, value);
-                    if std::mem::take(&mut gap) >= GAP {
-                        stretches.push(Scan { start: Bytes::copy_from_slice(key), ..own() });
+                    let (keys, bytes) = std::mem::take(&mut gap);
+                    let is_near = keys < GAP.0 && bytes < GAP.1 && passed + bytes <= MOST_PASSED;
+                    match stretches.last_mut().filter(|_| is_near) {
+                        Some(last) => (last.end, passed) = (sweep.scan.end.clone(), passed + bytes),
+                        None => {
+                            stretches.push(Scan { start: Bytes::copy_from_slice(key), ..own() })
+                        }
                     }
                 } else {
-                    gap += 1;
-                    if let Some(last) = stretches.last_mut().filter(|_| gap == GAP) {
+                    if let Some(last) = stretches.last_mut().filter(|_| gap.0 == 0) {
                         last.end = Some(Bytes::copy_from_slice(key));
                     }
+                    gap = (gap.0 + 1, gap.1 + key.len() + value.len());
                 }
                 Ok(seen <= most.min(limits::COMMIT_READ_BYTES) && ended <= limits::COMMIT_BYTES)
             });

@@ -1,6 +1,7 @@
 //! Flushes, merges and the return of space, in a whole store on a simulated disk.
 
 mod checkpoints;
+mod floors;
 mod forms;
 mod restart;
 mod windows;

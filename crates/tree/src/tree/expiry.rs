@@ -3,6 +3,9 @@
 //! An expiry is not turned into deletes. It raises a *floor*: keys that match its pattern and have
 //! a lower version are gone. Reads and merges test the floor against each key that they meet, so
 //! one expiry costs the same whether it covers one conversation or millions.
+//!
+//! Floors stay in memory, and there may be one for each conversation. So beyond a few, a flush writes a
+//! pattern with no `*` as the range delete that it amounts to.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +19,9 @@ use crate::format::entry::LoggedOp;
 use crate::retention::{Loads, pattern};
 use crate::table::{Edge, Span};
 use crate::{Result, Retention, Seq};
+
+/// A shard with so many floors takes no further one that a range delete can stand for.
+const FEW_FLOORS: usize = 4;
 
 /// The floors and rules of a stretch of a shard's history. Most shards have neither, and pay nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +57,18 @@ impl Expiry {
     /// Whether a floor may hide a key in `span`.
     pub(super) fn touches(&self, span: &Span) -> bool {
         self.floors().any(|(pattern, _)| beginning_with(pattern::prefix(pattern)).overlaps(span))
+    }
+
+    /// How many floors it has.
+    pub fn floor_count(&self) -> usize {
+        self.0.as_ref().map_or(0, |all| all.floors.len())
+    }
+
+    /// Whether a flush should keep an expiry by `pattern` here.
+    pub(super) fn keeps_floor_for(&self, pattern: &[u8]) -> bool {
+        pattern.contains(&pattern::STAR)
+            || self.floor_count() < FEW_FLOORS
+            || self.0.as_ref().is_some_and(|all| all.floors.contains_key(pattern))
     }
 
     /// The retention rules, by pattern.

@@ -13,6 +13,7 @@ use super::log::{Log, Place};
 use super::merged::Source;
 use super::output::Ticker;
 use crate::format::entry::LoggedOp;
+use crate::prefix_end;
 use crate::table::{Edge, Moment, Ranges, Record, Step, shared_prefix};
 
 /// Operations that are fetched together, and the most that is fetched of each.
@@ -114,6 +115,12 @@ fn gather(log: &Log, expiry: &mut Expiry, ticker: &Ticker<'_>) -> (Vec<Slot>, us
             LoggedOp::Delete { key } => (key, &[][..]),
             LoggedOp::DeleteRange { start, end, before_seq } => {
                 ranges.push(Arc::new(Ranges::one(start, end, logged.moment, before_seq)));
+                continue;
+            }
+            LoggedOp::Expire { pattern, before_seq } if !expiry.keeps_floor_for(pattern) => {
+                let (end, below) =
+                    (prefix_end(pattern.to_vec()), before_seq.min(logged.moment.seq));
+                ranges.push(Arc::new(Ranges::one(pattern, end.as_deref(), logged.moment, below)));
                 continue;
             }
             LoggedOp::Expire { .. } | LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => {

@@ -14,7 +14,7 @@ use crate::event::Event;
 use crate::format::Digest;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
-use crate::pipeline::batching::BATCH;
+use crate::pipeline::batching::{BATCH, MOST_ADDED};
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::finish::Verdict;
 use crate::pipeline::lives::{self, Marks, Timing};
@@ -398,9 +398,12 @@ impl<'a> Round<'a> {
     ) -> Result<Verdict, Stop> {
         let (timing, pipeline, sequencer) = (self.timing(), self.pipeline, &mut *self.sequencer);
         let seq = sequencer.draft.seq_for(&request.ops).ok_or(Stop::Skips)?;
-        if request.is_held && sequencer.draft.size() >= preserve::BATCH_BYTES {
+        if (request.is_held && sequencer.draft.size() >= preserve::BATCH_BYTES)
+            || sequencer.draft.added >= MOST_ADDED
+        {
             return Err(Stop::Skips);
         }
+        let asked = request.ops.size();
         if reply.expiry.as_ref().is_some_and(|basis| sequencer.rules.have_changed(basis)) {
             return refuse(Cause::Superseded, "a retention rule has changed");
         }
@@ -502,6 +505,7 @@ impl<'a> Round<'a> {
             sequencer.take_over(handover.0);
         }
         let ahead = encoded.ahead;
+        sequencer.draft.added += encoded.size().saturating_sub(asked) as usize;
         Ok(Verdict::Applied(sequencer.draft.add(encoded), ahead))
     }
 }

@@ -1,0 +1,61 @@
+//! Keeps a stream's large commit with its sender until the node could soon take it.
+//!
+//! Otherwise each stream that waits for its turn would have a whole message in memory meanwhile.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shardroot_store::{Charge, Memory, Use};
+use tokio::time::{Instant, timeout_at};
+
+use super::room::{ORDINARY, PATIENCE};
+
+/// What one stream's latest message has of [`Use::Arrivals`]. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Arrival {
+    /// `None` if the node had no store, so that the stream takes no commit.
+    memory: Option<Memory>,
+    /// With when the message is due. One that has not come by then gives its room back until it has,
+    /// so a slow sender holds up no other.
+    room: Arc<Mutex<Option<(Charge, Instant)>>>,
+}
+
+impl Arrival {
+    pub(super) fn new(memory: Option<Memory>) -> Self {
+        Self { memory, room: Arc::default() }
+    }
+
+    /// An ordinary batch needs no room here: it must not wait behind those of heavier callers.
+    pub(super) async fn begin(&self, length: usize) {
+        self.end();
+        if let Some(memory) = self.memory.as_ref().filter(|_| length > ORDINARY) {
+            let charge = memory.charge(Use::Arrivals, length as u64).await;
+            *self.room.lock() = Some((charge, Instant::now() + PATIENCE));
+        }
+    }
+
+    /// Waits for `more` of the message.
+    pub(super) async fn during<F: Future>(this: Option<&Self>, more: F) -> F::Output {
+        let mut more = pin!(more);
+        let due =
+            |this: &Self| this.room.lock().as_ref().filter(|it| it.0.bytes() > 0).map(|it| it.1);
+        if let Some((this, due)) = this.and_then(|this| Some((this, due(this)?))) {
+            match timeout_at(due, &mut more).await {
+                Ok(more) => return more,
+                Err(_) => this.resize(0),
+            }
+        }
+        more.await
+    }
+
+    /// Says that so many `bytes` of the message count.
+    pub(super) fn resize(&self, bytes: usize) {
+        self.room.lock().iter_mut().for_each(|it| it.0.resize(bytes as u64));
+    }
+
+    /// The message has room among the commits that the node has taken.
+    pub fn end(&self) {
+        *self.room.lock() = None;
+    }
+}
