@@ -70,7 +70,7 @@ async fn malformed_frames_are_refused() {
     prost::encode_length_delimiter(flood.len(), &mut flooded).unwrap();
     for (body, words) in [
         (framed(&[0xff; 20]), "malformed message"),
-        (framed(&[&flooded[..], &flood].concat()), "2000000 parts"),
+        (framed(&[&flooded[..], &flood].concat()), "parts, and the limit is 201000"),
         (vec![0, 0xff, 0xff, 0xff, 0xff], "message too large"),
         ([&[7], &whole[1..]].concat(), "compression flag"),
     ] {
