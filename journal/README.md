@@ -83,6 +83,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [dirty-pages](storage/dirty-pages.md) | Keeping the kernel from writing all logs at once |
 | [giving-way](storage/giving-way.md) | Background work yields the disk to commits |
 | [governor](storage/governor.md) | One owner for all pacing |
+| [room](storage/room.md) | Taking room before bytes are read, decoded or built |
 | [allocator](storage/allocator.md) | Keeping the process within its memory budget |
 | [long-runs](storage/long-runs.md) | Why a node slowed down after some minutes, and the stall that is left |
 | [space](storage/space.md) | One account of disk space |

@@ -1,16 +1,16 @@
 # 1819. Parts that the node does not count pass its memory bound
 
-Status: open
+Status: fixed
 Found by: the tester of rights and bad input
 
 **Trigger.** A certificate for one group sends a message of 10 MB: a `put_with` with five million empty blanks, or a `Watch` with as many lanes.
 
 **How it showed.** 2 of 2. With `--memory 64MiB`, the commit takes the node to 370 MiB before it is invalid. The feed is accepted, and takes it to 886 MiB. By hand, 40 MB gave 1,372 and 2,595 MiB. Control, with operations and a read's lanes: 47 MiB.
 
-**Cause.** `count_parts` in `crates/wire/src/codec.rs` does not look inside an operation. `has_parts` lists six requests, and `WatchRequest` is not one. So both are decoded whole.
+**Cause.** Parts were counted by hand, for six kinds of request, and not inside an operation.
 
-**Fix** (not tried). Count blanks. Give every call but commits and reads a small limit on its bytes, checked before decoding, as `Groups/List` has.
+**Fix.** Every caller's message of over 201,000 bytes has the entries of all its lists counted before it is decoded, by the protocol's own description (`net/parts.rs`). Blanks have a count of their own, which only a commit beyond 32 MiB can pass, so no valid commit is refused. A feed of 201,000 lanes is still decoded and kept, and nothing bounds the sum of such feeds.
 
-**Elsewhere.** By hand, lanes in `Groups/Dump` and `SeqAt` gave 686 MiB, and `members` in `Locate` 666 MiB.
+**Test.** `every_list_of_every_call_counts`, and `each_kind_of_request_at_its_limit_keeps_a_node_within_its_bound` in `crates/cli/tests/cli/memory.rs`. The script now peaks at 56 MiB.
 
-**Test.** `promise/uncounted-parts-pass-the-memory-bound`, which is expected to fail.
+**Cost.** One more walk over a large message. A call that tonic decodes is copied once more.

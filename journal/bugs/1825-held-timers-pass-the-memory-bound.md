@@ -1,16 +1,16 @@
 # 1825. Timers of held groups take a leader past its memory bound
 
-Status: open
+Status: fixed
 Found by: the tester of timers and holds
 
 **Trigger.** Plain use. Twelve held groups each have 24 values of 1 MiB. Their timers fall due together.
 
 **How it showed.** 2 of 2 that ended. With a bound of 160 MiB, a node took 202 and 235. The puts had taken 80. A variant with ten groups of 30 values took 380 MiB on the leader. The control, with no holds, took 69. One more run was cut at 100 s, on a busy disk.
 
-**Cause.** Fairly sure. `bearable` in `crates/groups/src/timers/timekeeper.rs` allows 24 MiB for each group's commit, and `slice` sends all groups' at once. What they preserve has no weight in the queue. Each begins a batch, and `DEPTH` in `crates/store/src/pipeline/batching.rs` lets 16 be under way.
+**Cause.** What a commit preserves had no weight in the queue, and 16 batches of up to 32 MiB could be under way.
 
-**Fix** (not tried). Count preserved bytes toward the batches under way. Give a slice one budget for all its groups.
+**Fix.** The order stage counts the bytes that it adds to commits. Once the unsaved batches have 4 MiB of those, it begins no other. That covers timers, plain deletes and range deletes (lead 1920) alike. See [room before bytes](../storage/room.md).
 
-**Elsewhere.** Sixty plain deletes of 8 MiB values in held groups took 190 MiB.
+**Test.** `small_deletes_of_held_groups_keep_it_there_whatever_they_preserve_or_pass` in `crates/cli/tests/cli/memory.rs`. The script now peaks at 148 MiB of 160.
 
-**Test.** `promise/held-timers-pass-the-memory-bound`, which is expected to fail.
+**Cost.** Behind a batch that preserves over 4 MiB, the next is not begun until that is saved.

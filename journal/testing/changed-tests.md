@@ -345,3 +345,5 @@ For bugs 1956 and 1967, and not yet read by anyone else:
 - `a_late_replay_after_its_groups_restore_sends_no_letter_again` is stricter, with a second restore before the replay.
 
 `the_lease_is_short_only_while_there_are_standbys` asserted that one standby and the catalogue stop a partition, which was bug 1785. It now asserts the same times of two standbys, and the stop for one voter. `a_region_that_could_not_take_over_is_refused` requires the first switch to refuse. Nobody else has read these.
+
+`malformed_frames_are_refused` expects "parts, and the limit is 201000", and no longer the exact count. That is now one less for a single `Commit` (bug 1819). Nobody else has read that.
