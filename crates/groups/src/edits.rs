@@ -79,7 +79,7 @@ impl Edits for Commit {
     fn end(mut self, copy: Copy) -> Self {
         self.ops.extend(copy.all_shards().map(|shard| PrefixId::drop_aliases(shard, copy.number)));
         self.ops.extend(crate::timers::end(copy));
-        self
+        self.delete(DEEDS_SHARD, crate::post::index::listed(copy))
     }
 
     fn cancel(self, part: &Saved<Part>, booked: &Move, why: &str) -> Self {
@@ -111,6 +111,7 @@ impl Edits for Commit {
             commit = commit.record(part.key(), &part);
             if level >= Level::SIX {
                 commit = commit.put(DEEDS_SHARD, index::indexed(copy.number), "");
+                commit.ops.push(crate::post::list(copy));
             }
             (copy.number, copy.first_shard) = (copy.number + 1, copy.all_shards().end);
         }

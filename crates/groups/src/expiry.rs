@@ -17,6 +17,7 @@ use self::lanes::Lanes;
 use crate::edits::Edits;
 use crate::keys::{self, Copy};
 use crate::loads::{self, Pass};
+use crate::post::index;
 use crate::records::{self, Part, Saved, Survey};
 use crate::rules::{self, PoolRules};
 use crate::{Host, Position, Positions};
@@ -165,7 +166,7 @@ impl Work {
     fn find(&mut self, slice: &mut Slice, may_thaw: bool) -> Result<Vec<Commit>> {
         let (Slice { store, survey, pool, pages, seeks }, copy) = (&mut *slice, self.copy);
         let by_group = may_thaw || survey.legal.at(copy, &Positions::all()).next().is_some();
-        self.search(store, seeks)?;
+        self.search(store, survey.listed.contains(&copy.number), seeks)?;
         let rules = pool.iter().flat_map(|it| &it.value.rules);
         let rules = rules.map(|(pattern, &after)| Retention { pattern: pattern.clone(), after });
         let everyone = copy.key(b"*");
@@ -260,9 +261,9 @@ impl Work {
         Ok(commits)
     }
 
-    /// Reads its groups' rules, with two seeks a group. A search is followed by another if any has
-    /// changed since it began.
-    fn search(&mut self, store: &Store, seeks: &mut usize) -> Result<()> {
+    /// Reads its groups' rules. Unless its copy `is_listed`, that takes two seeks for each group that has none.
+    /// A search is followed by another if any has changed since it began.
+    fn search(&mut self, store: &Store, is_listed: bool, seeks: &mut usize) -> Result<()> {
         for group in std::mem::take(&mut self.stale) {
             self.read(store, &group)?;
         }
@@ -275,7 +276,10 @@ impl Work {
         }
         while let Some((start, cost)) = self.unread.take_if(|_| *seeks > 0) {
             *seeks = seeks.saturating_sub(cost);
-            let group = self.next_in(store, self.copy.first_shard, &start)?;
+            let from =
+                if is_listed { self.next_ruled(store, &start)? } else { Some(start.clone()) };
+            let group =
+                from.map_or(Ok(None), |it| self.next_in(store, self.copy.first_shard, &it))?;
             let keyless = start..group.clone().unwrap_or_else(|| self.copy.key(b"~"));
             self.own.extract_if(keyless, |_, _| true).for_each(drop);
             if let Some(group) = group {
@@ -298,6 +302,15 @@ impl Work {
             }
         }
         Ok(())
+    }
+
+    /// The first place from `start` on at which the index has a group with rules or loads.
+    fn next_ruled(&self, store: &Store, start: &Bytes) -> Result<Option<Bytes>> {
+        let at = keys::group_in(&start.slice(self.copy.key(b"").len()..));
+        let entries = index::ruled_from(self.copy, at.map_or(Position(0), |it| it.0));
+        let next =
+            store.scan(entries.limit(1))?.entries.pop().and_then(|it| index::position_in(&it.key));
+        Ok(next.map(|it| self.copy.key(it.to_string().as_bytes()).max(start.clone())))
     }
 
     /// The first group with a key in `shard` from `start` on.

@@ -18,7 +18,7 @@ use crate::keys::{self, Copy};
 use crate::legal::HeldGroup;
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
-use crate::{Ages, Fault, Letters, Outbox, Positions, Result, doubts, numbers, records};
+use crate::{Ages, Fault, Letters, Positions, Result, doubts, numbers, records};
 
 /// About the most that one reply has of a feed.
 const CHANGES_BYTES: usize = 512 << 10;
@@ -138,17 +138,6 @@ impl Host {
         Ok(Ages::sample(|age| store.seq_older_than(age)).of_copy(came.as_ref()))
     }
 
-    /// The outboxes in `part` that have letters from or to `group`, or of any.
-    pub fn outboxes(
-        store: &Store,
-        part: &records::Part,
-        group: Option<&[u8]>,
-    ) -> shardroot_store::Result<Vec<Outbox>> {
-        let letters = Letters::new(part.copy, |scan| store.scan(scan));
-        let is_wanted = |it: &Outbox| group.is_none_or(|name| it.is_from(name) || it.to == name);
-        letters.outboxes(&part.positions).filter(|it| it.as_ref().map_or(true, is_wanted)).collect()
-    }
-
     /// Whether `store` keeps any letter that has arrived.
     pub fn keeps_letters(store: &Store) -> shardroot_store::Result<bool> {
         for part in &Self::survey(store)?.parts {
@@ -249,6 +238,7 @@ impl Host {
                 copy.holds(key, positions).is_some()
                     || copy.spans_lanes(key, positions)
                     || crate::timers::moved_hint(key, (copy, positions), copy).is_some()
+                    || crate::post::index::moved(key, (copy, positions), copy).is_some()
             })
         };
         changes.iter_mut().for_each(|change| change.ops.retain(moves));

@@ -25,7 +25,7 @@ use crate::legal::LegalHolds;
 use crate::records::{
     Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
-use crate::{Fault, Fleet, Pool, Positions, Result, timers};
+use crate::{Fault, Fleet, Pool, Positions, Result, post, timers};
 
 /// A page, and so a commit, has what the rate allows in 1/64 s, within these. Other groups' commits
 /// wait behind it.
@@ -80,6 +80,8 @@ struct Mover<'a, F> {
     /// Whether the new copy is [indexed](index), and the flags that this mover has drafted.
     is_indexed: bool,
     flagged: BTreeSet<(ShardId, Class)>,
+    /// Whether it has an index of outboxes.
+    is_listed: bool,
 }
 
 /// Some of the source's changes, and the `seq` up to which there are no others.
@@ -201,6 +203,7 @@ impl<F: Fleet> Pool<F> {
             saved_at: self.0.now(),
             is_indexed: target.indexed.contains(&part.value.copy.number),
             flagged: BTreeSet::new(),
+            is_listed: target.listed.contains(&part.value.copy.number),
         };
         let ended = match mover.run().await {
             Err(Fault::Unavailable(why)) => {
@@ -232,6 +235,10 @@ impl<F: Fleet> Mover<'_, F> {
                     value: Bytes::new(),
                 });
                 self.is_indexed = true;
+            }
+            if source.listed.contains(&self.booked.from.number) {
+                self.push(post::list(self.to()));
+                self.is_listed = true;
             }
         }
         self.numbers().await?;
@@ -348,6 +355,9 @@ impl<F: Fleet> Mover<'_, F> {
             }
         };
         let bytes: usize = entries.iter().map(|it| it.key.len() + it.value.len()).sum();
+        if self.is_listed {
+            post::index::entries_for(&entries, self.to()).into_iter().for_each(|op| self.push(op));
+        }
         let mut last = None;
         for Item { key, value, version } in entries {
             if let Some((shard, key)) = self.route.adopt(&key) {

@@ -29,6 +29,8 @@
 //! | `nlGROUP-BEGAN-` | Nobody | A [`Reload`] of the group whose name has that hash, and what it has [`Reloaded`] |
 //! | `mSENDER-REVIVED` | The receiver | A *named* mark, for the letters that release 0.4.0 posted and may deliver |
 //!
+//! An [index] lists the outboxes by their receivers.
+//!
 //! Marks and stubs outlast an erasure, so they have only a hash of the two names, `PAIR`. They lie at the
 //! receiver's position under the empty name, which no group has.
 
@@ -36,7 +38,9 @@ mod arrived;
 mod book;
 mod courier;
 mod disown;
+mod finder;
 mod gone;
+pub(crate) mod index;
 mod reloads;
 mod replay;
 mod search;
@@ -52,10 +56,12 @@ use shardroot_types::timers::Skew;
 use shardroot_types::{Blank, Commit, Fill, Identity, Item, Letter, Op, Scan, Seq, limits};
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
-pub use self::courier::{Courier, ROUND_BYTES, Round};
+pub use self::courier::{Courier, ROUND_BYTES, Round, weight_of};
+pub use self::finder::{Finder, Wanted};
 pub use self::gone::{Gone, letters_gone};
+pub use self::index::{Filed, list};
 pub use self::reloads::{Covers, Reload, Reloaded};
-pub use self::search::{Kept, Letters};
+pub use self::search::{Kept, Letters, Standing};
 use crate::catalogue::REVIVED;
 use crate::keys::{self, Copy};
 use crate::records::{self, Site};
@@ -340,10 +346,10 @@ pub(crate) fn is_delivery(ops: &[Op]) -> bool {
 }
 
 /// Has `commit`, which may have an idempotency `key`, put `letter` in an outbox of `sender`. It gives the
-/// letter's digest, and fails if no receiver could take it.
+/// letter's digest, and fails if no receiver could take it. It `files` that outbox in the [index], or not.
 pub(crate) fn post(
     (sender, commit, key): (&[u8], &mut Commit, Option<&Bytes>),
-    copy: Copy,
+    (copy, files): (Copy, bool),
     (revived, author): (Seq, Author),
     letter: Letter,
 ) -> Result<[u8; 8], String> {
@@ -364,6 +370,8 @@ pub(crate) fn post(
         return Err(format!("letter too large: {bytes} bytes, and the limit is {LETTER_BYTES}"));
     }
     let prefix = own_key(copy, (Position::of(sender), sender), OUTBOX, &to.name, "");
+    let entry = files.then(|| Outbox::new(sender, &to.name).file_letter(copy, commit));
+    commit.ops.extend(entry);
     let is_bare = |id: &Identity| id.born.is_none_or(|born| born == Identity::FINDS_OUT);
     // A group's `born` lets a commit run in one course alone. A client moves its own on as it retries.
     let stamp = id

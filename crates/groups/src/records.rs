@@ -9,6 +9,7 @@
 //! | `s/founders` | The stores among which the pool's positions were first shared |
 //! | `s/clock/COPY` | The [`Skew`] of a copy that came with a clock |
 //! | `s/indexed/COPY` | Nothing. All of that copy's timers are in its [index] |
+//! | `s/listed/COPY` | Nothing. All of that copy's outboxes are in its index of those |
 //! | `s/legal/COPY/GROUP/NAME` | A [legal hold](crate::legal) |
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `s/lone` | Nothing. It has taken a range that a lone node of 0.5.0 may have had |
@@ -232,6 +233,8 @@ pub struct Survey {
     pub skews: BTreeMap<u32, Skew>,
     /// The numbers of those that are [indexed](index).
     pub indexed: BTreeSet<u32>,
+    /// The same for the index of outboxes.
+    pub listed: BTreeSet<u32>,
     /// Whether it has taken a range that a lone node of 0.5.0 may have had, and lost commits of unnoticed.
     pub took_from_lone: bool,
     /// Those of all its copies.
@@ -305,7 +308,8 @@ impl Survey {
             retirement: find(entries, RETIREMENT)?,
             skews: entries.iter().filter_map(skew_in).collect::<Result<_>>()?,
             took_from_lone: find::<()>(entries, LONE)?.is_some(),
-            indexed: entries.iter().filter_map(indexed_in).collect(),
+            indexed: copies_under(index::INDEXED, entries),
+            listed: copies_under(crate::post::index::LISTED, entries),
             legal: LegalHolds::among(entries)?,
         })
     }
@@ -376,8 +380,14 @@ impl Survey {
     }
 }
 
-fn indexed_in(Item { key, .. }: &Item) -> Option<u32> {
-    crate::keys::hex(key.strip_prefix(index::INDEXED.as_bytes())?)?.try_into().ok()
+fn copies_under(prefix: &str, entries: &[Item]) -> BTreeSet<u32> {
+    let number = |it: &Item| crate::keys::hex(it.key.strip_prefix(prefix.as_bytes())?);
+    entries.iter().filter_map(|it| number(it)?.try_into().ok()).collect()
+}
+
+/// The key of the record that has the first shard of `copy` compacted, since letters have left it.
+pub(crate) fn letters_dropped(copy: Copy) -> String {
+    format!("{DROPPED}{:x}/letters", copy.number)
 }
 
 fn skew_in(Item { key, value, .. }: &Item) -> Option<Result<(u32, Skew)>> {

@@ -35,9 +35,9 @@ pub struct Seat {
 /// Keeps its buffers from one request to the next.
 #[derive(Default)]
 pub struct Translator {
-    /// Set it before each commit with letters.
+    /// Set it before each commit.
     pub author: Author,
-    /// The cluster's, while that is below the highest. Set it before each erasure.
+    /// The cluster's, while that is below the highest. Set it before each commit with letters.
     pub level: Option<Level>,
     /// Each lane's stored prefix, one after another.
     prefixes: Vec<u8>,
@@ -66,6 +66,7 @@ impl Translator {
         let copy = seat.map_or(nowhere, |seat| seat.copy);
         self.begin(group, position, copy)?;
         commit.check_counts()?;
+        let files = self.level.is_none_or(|it| it >= Level::SIX);
         let (keyed, mut digest) = (once::take(commit)?, Digest(commit.skip_unchanged.into()));
         for Condition { shard, key, expect } in &mut commit.conditions {
             let (tag, number, value) = match expect {
@@ -135,6 +136,9 @@ impl Translator {
             if has_timers {
                 timers::set_all(copy, &mut commit.ops)?;
             }
+            if files && !rules.is_empty() {
+                rules.push(post::index::file_ruled(copy, position));
+            }
             commit.ops.extend(rules);
         }
         let mut receivers = BTreeSet::new();
@@ -146,7 +150,8 @@ impl Translator {
             }
             let revived = seat.map_or(0, |seat| seat.revived);
             let from = (&group.name[..], &mut *commit, keyed.as_ref().map(|it| &it.0));
-            let own = post::post(from, copy, (revived, self.author), letter).map_err(blame)?;
+            let own =
+                post::post(from, (copy, files), (revived, self.author), letter).map_err(blame)?;
             digest.add(14, self.lane(0)?, 0, &name, &own);
         }
         if let Some((key, fate, flaw)) = keyed {

@@ -137,6 +137,9 @@ pub trait Replica: Send + Sync + 'static {
     /// Takes what is now wrong with its scheduled backups, if anything, to tell operators.
     fn note_backup_fault(&self, _fault: Option<String>) {}
 
+    /// Takes which of its groups' letters have waited for long and why, if any have, to tell operators.
+    fn note_waiting_letters(&self, _why: Option<String>) {}
+
     /// Its connections to other nodes, if it makes calls of its own. The node's service shares them.
     fn peers(&self) -> Option<Peers> {
         None

@@ -9,6 +9,7 @@ use shardroot_types::{Change, Commit, Op, ShardId};
 
 use crate::keys::{self, Copy};
 use crate::numbers::raise;
+use crate::post::index;
 use crate::{Positions, timers};
 
 /// It borrows nothing, so that another thread can work with it.
@@ -22,10 +23,21 @@ pub(super) struct Route {
 impl Route {
     /// What the target must do for `change`. Every release gives the same order, since a mover saves its place in that.
     pub fn replay(&self, change: Change) -> Vec<Op> {
-        let change = Change { ops: self.adopt_all(change.ops), ..change };
+        let is_entry = |op: &Op| keys::of_op(op).is_some_and(|it| index::is_entry(it.1));
+        let (entries, others): (Vec<_>, _) = change.ops.into_iter().partition(is_entry);
+        let change = Change { ops: self.adopt_all(others), ..change };
         let mut ops = Commit::new().replay(&change).ops;
         ops.extend(self.undone_numbers(&change));
+        ops.extend(entries.into_iter().filter_map(|op| self.adopt_entry(op)));
         ops
+    }
+
+    /// Pages bring the entries of outboxes too, so those have the target's versions. Hence a delete that
+    /// goes by version is left to its couriers.
+    fn adopt_entry(&self, op: Op) -> Option<Op> {
+        let moved = |key: &[u8]| index::moved(key, (self.from, &self.positions), self.to);
+        let op = Some(op).filter(|it| !matches!(it, Op::DeleteRange { .. }))?;
+        self.adopt_op(op, |key| Some((self.to.first_shard, moved(key)?)))
     }
 
     /// Where a `key` of the source goes, if it is one that moves.

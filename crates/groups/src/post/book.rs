@@ -1,14 +1,15 @@
 //! What a courier remembers of other partitions.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::MutexGuard;
 use std::time::Duration;
 
 use rangemap::RangeMap;
 use shardroot_types::Seq;
 
-use super::Courier;
-use crate::records::{Site, State, Survey};
+use super::{Courier, Outbox, Standing};
+use crate::records::{Part, Saved, Site, State, Survey};
 use crate::{Fault, Fleet, Position, Positions, Result, Seat};
 
 /// A partition that has failed is asked only this often, and so is every partition for a lost receiver.
@@ -30,6 +31,7 @@ pub(super) struct Book {
     surveys: HashMap<u32, Survey>,
     /// When each partition that failed may be asked again, and under `None` when all may.
     pauses: HashMap<Option<u32>, Duration>,
+    silent: HashSet<u32>,
     /// When each is to be asked again what it has secured, and its last answer.
     secured: HashMap<u32, (Duration, Option<(Site, Seq)>)>,
     /// Those that are being asked that, and how long to wait for it.
@@ -45,6 +47,32 @@ impl<F: Fleet> Courier<F> {
     /// The partition that it would ask first for the group `name`.
     pub fn guess(&self, name: &[u8]) -> Option<u32> {
         self.book().hints.get(&Position::of(name).0).copied()
+    }
+
+    /// The same for `position`, and for how many that follow it the answer is the same.
+    pub fn guess_from(&self, position: u64) -> (Option<u32>, Range<u64>) {
+        let (book, rest) = (self.book(), position..Positions::all().hull().end);
+        match book.hints.overlapping(&rest).next() {
+            Some((at, &partition)) if at.start <= position => (Some(partition), position..at.end),
+            next => (None, position..next.map_or(rest.end, |it| it.0.start)),
+        }
+    }
+
+    /// Whether `partition` has failed a survey, and answered none since.
+    pub fn is_silent(&self, partition: u32) -> bool {
+        self.book().silent.contains(&partition)
+    }
+
+    /// Has it ask each partition anew what that serves.
+    pub fn forget_surveys(&self) {
+        self.book().surveys.clear();
+    }
+
+    /// Whether a round would leave the kept letters of `outbox` as they are. A receiver goes back only at
+    /// another site or with a setback, so this asks nothing that other outboxes do not share.
+    pub async fn is_settled(&self, outbox: &Outbox, standing: Standing) -> Result<bool> {
+        let (site, _) = self.locate(Position::of(&outbox.to), |_, _| ()).await?;
+        Ok(site == standing.site && self.secured(site, true).await < standing.first)
     }
 
     /// Takes in how a call to `partition` has ended.
@@ -79,8 +107,16 @@ impl<F: Fleet> Courier<F> {
         self.book().secured[&partition].1.filter(|it| it.0 == site).map_or(0, |it| it.1)
     }
 
-    /// Follows the hint and any seals, and then asks every partition.
     pub(super) async fn find(&self, position: Position) -> Result<(Site, Seat)> {
+        self.locate(position, Survey::seat).await
+    }
+
+    /// Follows the hint and any seals, and then asks every partition. It gives what `take` makes of the deed.
+    async fn locate<T>(
+        &self,
+        position: Position,
+        take: impl Fn(&Survey, &Saved<Part>) -> T,
+    ) -> Result<(Site, T)> {
         let mut fault = Fault::Changed(format!("no partition serves {position} now"));
         let (mut asked, mut all) = (Vec::new(), None);
         loop {
@@ -91,7 +127,7 @@ impl<F: Fleet> Courier<F> {
                     && let Some(deed) =
                         survey.deeds().find(|it| it.value.positions.contains(position))
                 {
-                    return Ok((survey.site, survey.seat(deed)));
+                    return Ok((survey.site, take(survey, deed)));
                 }
                 let next = hint.filter(|it| !asked.contains(it)).or_else(|| {
                     let everyone = || book.may_ask(None, now).then(|| self.pool.0.partitions());
@@ -112,9 +148,10 @@ impl<F: Fleet> Courier<F> {
             };
             match self.pool.survey(next).await {
                 Ok(survey) => self.book().learn(survey, position),
-                Err(Fault::Plain(_)) => _ = self.book().pauses.remove(&Some(next)),
+                Err(Fault::Plain(_)) => self.book().has_answered(next),
                 Err(silence) => {
                     self.book().pauses.insert(Some(next), self.pool.0.now() + ASK_AGAIN);
+                    self.book().silent.insert(next);
                     fault = silence;
                 }
             }
@@ -147,7 +184,12 @@ impl Book {
             self.hint(by.target.partition, &by.positions);
         }
         survey.deeds().for_each(|deed| self.hint(partition, &deed.value.positions));
-        self.pauses.remove(&Some(partition));
+        self.has_answered(partition);
         self.surveys.insert(partition, survey);
+    }
+
+    fn has_answered(&mut self, partition: u32) {
+        self.pauses.remove(&Some(partition));
+        self.silent.remove(&partition);
     }
 }

@@ -8,12 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use shardroot_types::{
-    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Op, Page, Read, Scan, Seq,
+    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Level, Op, Page, Read, Scan, Seq,
 };
 
 use super::book::Book;
 use super::replay::{Double, Replay, Ruling};
-use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, SETBACKS, id_of};
+use super::{Arrival, Delivered, Envelope, Filed, LETTER_BYTES, Outbox, SETBACKS, id_of};
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
@@ -23,8 +23,15 @@ use crate::{Fault, Fleet, Pool, Position, Result, Seat, Translator, keys};
 const UNDELIVERED: &str = "undelivered/";
 /// The most letters, and about the most bytes, that one round delivers.
 const ROUND: (usize, usize) = (512, 256 << 10);
-/// About the most that [`Round::collect`] gives.
+/// About what a letter takes on its way beside its bytes: its commit, its future, and their copies.
+const OVERHEAD: usize = 3 << 10;
+/// About the most bytes that [`Round::collect`] gives.
 pub const ROUND_BYTES: usize = ROUND.1 + LETTER_BYTES;
+
+/// About the memory that a round takes to deliver the stored `letter`.
+pub fn weight_of(letter: &Item) -> usize {
+    OVERHEAD + letter.value.len()
+}
 
 /// Delivers letters, and remembers where their receivers were.
 pub struct Courier<F> {
@@ -40,6 +47,9 @@ pub struct Round<'a, F> {
     to: (Site, Seat),
     /// That of the outbox's [`Delivered`].
     version: Option<Seq>,
+    /// The same for its two entries in the index, as they were before any letter was read.
+    waiting: Option<Seq>,
+    kept: Option<Seq>,
     /// That record, unless the receiver has lost some of what it speaks of.
     delivered: Option<Delivered>,
     /// The receiver's marks and stubs, by key, as of its `seq` `seen`.
@@ -76,8 +86,9 @@ impl<F: Fleet> Courier<F> {
         outbox: &'a Outbox,
     ) -> Result<Round<'a, F>> {
         let to = self.find(Position::of(&outbox.to)).await?;
-        let get = Read::Get { shard: seat.copy.first_shard, key: outbox.record(seat.copy) };
-        let mut gets = vec![get];
+        let [waiting, kept] = [Filed::Waiting, Filed::Kept].map(|it| outbox.entry(seat.copy, it));
+        let get = |key| Read::Get { shard: seat.copy.first_shard, key };
+        let mut gets = Vec::from([waiting, kept, outbox.record(seat.copy)].map(get));
         gets.extend(SETBACKS.map(|key| Read::Get { shard: DEEDS_SHARD, key: key.into() }));
         let (_, mut reads) = self.pool.read(site.partition, Some(site.origin), gets).await?;
         let mut setbacks = 0;
@@ -86,6 +97,9 @@ impl<F: Fleet> Courier<F> {
             setbacks ^= found.map_or(Ok(0), |it| records::decode::<u64>(&it.value))?;
         }
         let found = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
+        let kept = reply!(reads.answers.pop(), Some(Answer::Value(it)) => it).map(|it| it.version);
+        let waiting =
+            reply!(reads.answers.pop(), Some(Answer::Value(it)) => it).map(|it| it.version);
         let (version, (delivered, known, seen)) =
             (found.as_ref().map(|it| it.version), Default::default());
         let mut round = Round {
@@ -94,6 +108,8 @@ impl<F: Fleet> Courier<F> {
             from: (site, seat),
             to,
             version,
+            waiting,
+            kept,
             delivered,
             known,
             seen,
@@ -157,7 +173,7 @@ impl<F: Fleet> Round<'_, F> {
                 rest = &rest[done..];
             }
         }
-        self.settle(last).await.map(|()| letters.cursor.is_some())
+        self.settle(last, letters.cursor.is_some()).await
     }
 
     /// The receiver's mark for `letter`, its named mark, its stub, and a keyed one's second stub.
@@ -198,14 +214,19 @@ impl<F: Fleet> Round<'_, F> {
     /// conditional on the mark that the one before leaves, so none passes one that fails or is late.
     async fn hand_over_all(&mut self, letters: &[(Seq, Envelope)]) -> Result<usize> {
         let (mut known, mut commits, mut sent) = (self.known.clone(), Vec::new(), Vec::new());
-        let mut ready = letters.len();
+        // Each one's keys would pin a buffer of their own.
+        let (mut ready, mut translator) = (letters.len(), Translator::default());
         for (place, (id, letter)) in letters.iter().enumerate() {
             let Some(Delivery { group, ops, notes, double }) = self.delivery(&known, *id, letter)
             else {
                 continue;
             };
-            let placed =
-                self.placed(&known, &group, Commit { ops, ..Commit::new() }, (&notes, None));
+            let placed = self.placed(
+                (&known, &mut translator),
+                &group,
+                Commit { ops, ..Commit::new() },
+                (&notes, None),
+            );
             let (Ok(commit), None) = (placed, double) else {
                 ready = place;
                 break;
@@ -266,20 +287,21 @@ impl<F: Fleet> Round<'_, F> {
 
     /// Saves a commit of the receiver, with `notes` among its own keys if those are as they were read.
     async fn apply(&self, group: &Group, commit: Commit, notes: Notes<'_>) -> Result<Seq> {
-        let commit = self.placed(&self.known, group, commit, notes)?;
+        let commit =
+            self.placed((&self.known, &mut Translator::default()), group, commit, notes)?;
         self.courier.pool.commit(self.to.0, commit, Carry::Nothing).await
     }
 
     /// That commit as its store takes it, on the condition that those keys are as `known`.
     fn placed(
         &self,
-        known: &Known,
+        (known, translator): (&Known, &mut Translator),
         group: &Group,
         mut commit: Commit,
         (notes, replay): Notes<'_>,
     ) -> Result<Commit> {
         let (seat, to) = (&self.to.1, (group, Position::of(&group.name)));
-        Translator::default().commit(to, Some(seat), &mut commit).map_err(Fault::Changed)?;
+        translator.commit(to, Some(seat), &mut commit).map_err(Fault::Changed)?;
         let shard = seat.copy.first_shard;
         if let Some(Replay { arrivals: (key, value), .. }) = replay {
             commit = commit.put(shard, key.clone(), value.clone());
@@ -307,8 +329,9 @@ impl<F: Fleet> Round<'_, F> {
         Ok(())
     }
 
-    /// Tells the sender of the `last` letter that has just come, and deletes those that are secured.
-    async fn settle(&self, last: Option<(u64, Seq)>) -> Result<()> {
+    /// Tells the sender of the `last` letter that has just come, and deletes those that are secured. It says
+    /// whether more may be there, as it is if the round `has_left` any.
+    async fn settle(&self, last: Option<(u64, Seq)>, has_left: bool) -> Result<bool> {
         let ((site, seat), before, setbacks) = (self.from, self.delivered, self.setbacks);
         // Another store's `seq`s say nothing of this one's backups.
         let mut after =
@@ -321,7 +344,7 @@ impl<F: Fleet> Round<'_, F> {
                 self.courier.pool.let_go(site, self.partition(), safe.seq, secured).await?;
                 commit.ops.push(self.outbox.release(seat.copy, safe.id));
                 if erased.is_some() {
-                    let key = format!("{}{:x}/letters", records::DROPPED, seat.copy.number);
+                    let key = records::letters_dropped(seat.copy);
                     commit = commit.record(key, &keys::Copy { shards: 1, ..seat.copy });
                     erased.take_if(|id| *id <= safe.id);
                 }
@@ -337,18 +360,50 @@ impl<F: Fleet> Round<'_, F> {
             let first = after.map_or(last, |it| it.first);
             after = Some(Delivered { course, site: self.to.0, first, last, erased, setbacks });
         }
-        if after == before && before.is_some() == self.version.is_some() {
-            return Ok(());
-        }
         let (shard, key) = (seat.copy.first_shard, self.outbox.record(seat.copy));
-        let commit =
-            commit.when(shard, key.clone(), self.version.map_or(Expect::Absent, Expect::Version));
-        let commit = match after {
-            Some(record) => commit.put(shard, key, records::encode(&record)),
-            None => commit.delete(shard, key),
+        let is_changed = after != before || before.is_some() != self.version.is_some();
+        if is_changed {
+            commit = match after {
+                Some(record) => commit.put(shard, key.clone(), records::encode(&record)),
+                None => commit.delete(shard, key.clone()),
+            };
+        }
+        commit.ops.extend(self.refile(after.is_some(), is_changed, has_left));
+        let commit = commit.when(shard, key, self.version.map_or(Expect::Absent, Expect::Version));
+        let save = async |commit: Commit| {
+            if !commit.ops.is_empty() {
+                let commit = commit.under(seat.deed.clone(), seat.tenure);
+                self.courier.pool.commit(site, commit, Carry::Nothing).await?;
+            }
+            Ok(has_left)
         };
-        let commit = commit.under(seat.deed.clone(), seat.tenure);
-        self.courier.pool.commit(site, commit, Carry::Nothing).await.map(drop)
+        let Some(version) = self.waiting.filter(|_| !has_left) else { return save(commit).await };
+        let entry = self.outbox.entry(seat.copy, Filed::Waiting);
+        let emptied = commit.clone().when(shard, entry.clone(), Expect::Version(version));
+        match save(emptied.delete(shard, entry)).await {
+            // A letter has come meanwhile.
+            Err(Fault::Changed(_)) => save(commit).await.map(|_| true),
+            saved => saved,
+        }
+    }
+
+    /// What keeps the [index](super::index) true, but for the end of the first entry.
+    fn refile(&self, has_record: bool, is_changed: bool, has_left: bool) -> Vec<Op> {
+        let (copy, mut ops) = (self.from.1.copy, Vec::new());
+        if self.waiting.or(self.kept).is_none() && self.courier.pool.0.level() < Level::SIX {
+            return ops;
+        }
+        if has_record && (is_changed || self.kept.is_none()) {
+            ops.push(self.outbox.file(copy, Filed::Kept));
+        } else if !has_record && self.kept.is_some() {
+            let key = self.outbox.entry(copy, Filed::Kept);
+            ops.push(Op::Delete { shard: copy.first_shard, key });
+        }
+        // Kept letters wait again if their receiver has gone back.
+        if has_left && self.waiting.is_none() {
+            ops.push(self.outbox.file(copy, Filed::Waiting));
+        }
+        ops
     }
 }
 

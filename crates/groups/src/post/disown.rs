@@ -6,7 +6,7 @@
 
 use shardroot_types::{Commit, Expect, Page, Result, Scan};
 
-use super::{Arrival, Delivered, Envelope, Letters, Outbox, id_of};
+use super::{Arrival, Delivered, Envelope, Filed, Letters, Outbox, id_of};
 use crate::records::{self, Saved};
 
 /// The most letters, and about the most bytes, that one commit takes.
@@ -27,6 +27,8 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         let Page { entries, cursor } = (self.scan)(kept)?;
 
         let mut commit = Commit::new().when(shard, outbox.record(copy), Expect::Version(version));
+        let entry = |filed| self.item(outbox.entry(copy, filed));
+        let is_filed = entry(Filed::Waiting)?.or(entry(Filed::Kept)?).is_some();
         let mut last = None;
         for letter in entries {
             let (id, Envelope { course, is_named, .. }) =
@@ -42,6 +44,10 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
             let record = Delivered { course, first: last, last, erased: Some(last.id), ..record };
             commit = commit.put(shard, heir.record(copy), records::encode(&record));
             commit.ops.push(outbox.release(copy, last.id));
+            commit.ops.extend(is_filed.then(|| heir.file(copy, Filed::Kept)));
+        }
+        if cursor.is_none() && is_filed {
+            commit = commit.delete(shard, outbox.entry(copy, Filed::Kept));
         }
         Ok(Some(match cursor {
             Some(_) => (commit, false),

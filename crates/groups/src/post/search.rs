@@ -6,14 +6,14 @@ use bytes::Bytes;
 use shardroot_types::{Commit, DEEDS_SHARD, Expect, Item, Op, Page, Result, Scan, Seq};
 
 use super::{
-    DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, SETBACKS, STUB, STUBS_LAST, id_of,
+    Delivered, Filed, Finder, MARK, NAMED_MARK, Outbox, SETBACKS, STUB, STUBS_LAST, Wanted, id_of,
     names_in,
 };
 use crate::keys::{self, Copy};
 use crate::records::{Saved, Site};
 use crate::{Ages, Position, Positions, records};
 
-/// How many stubs it reads at a time.
+/// How many stubs or outboxes it reads at a time.
 const PAGE: usize = 1024;
 
 /// The letters that an outbox keeps though they have arrived.
@@ -24,10 +24,23 @@ pub struct Kept {
     pub site: Site,
     /// The `seq` by which they had come there.
     pub seq: Seq,
-    /// What deletes them, and their record unless more have come.
-    pub release: [Op; 3],
     /// That of the last.
     pub(super) course: u64,
+}
+
+impl From<Delivered> for Kept {
+    fn from(Delivered { site, last, course, .. }: Delivered) -> Self {
+        Self { last: last.id, site, seq: last.seq, course }
+    }
+}
+
+/// What says whether kept letters need a round, if their sender has no reason to doubt them.
+#[derive(Clone, Copy)]
+pub struct Standing {
+    /// Where their receiver was.
+    pub(super) site: Site,
+    /// The `seq` that must be secured there before any can go.
+    pub(super) first: Seq,
 }
 
 /// The letters of one copy, through a function that scans its store.
@@ -42,35 +55,36 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         Self { copy, scan }
     }
 
-    /// The outboxes at `positions` that have letters, waiting or kept. One may come twice.
+    /// The outboxes at `positions` that may have letters, waiting or kept. One may come twice.
     pub fn outboxes(&self, positions: &Positions) -> impl Iterator<Item = Result<Outbox>> {
-        let mut start = Bytes::new();
-        std::iter::from_fn(move || self.next_outbox(positions, &mut start).transpose())
+        self.find(Finder::new(Wanted::All, positions.clone()))
     }
 
     /// Those of `sender`.
     pub fn outboxes_of(&self, sender: &[u8]) -> Result<Vec<Outbox>> {
-        let own = Position::of(sender).into();
-        let mut all = self.outboxes(&own).collect::<Result<Vec<_>>>()?;
-        all.retain(|it| it.is_from(sender));
+        let own = Finder::new(Wanted::From(Bytes::copy_from_slice(sender)), Positions::all());
+        let mut all = self.find(own).collect::<Result<Vec<_>>>()?;
         all.sort_unstable();
         all.dedup();
         Ok(all)
     }
 
-    /// The first of those from `start` on, which is empty at first. It seeks twice for each group.
-    pub fn next_outbox(&self, positions: &Positions, start: &mut Bytes) -> Result<Option<Outbox>> {
-        let Some(key) = self.next_key(OUTBOX..=DELIVERED, positions, start)? else {
-            return Ok(None);
-        };
-        *start = past_names(&key);
-        Ok(Outbox::of_key(&key))
+    fn find(&self, mut finder: Finder) -> impl Iterator<Item = Result<Outbox>> {
+        let pages =
+            std::iter::from_fn(move || (!finder.has_ended()).then(|| finder.next(self, PAGE)));
+        pages.flat_map(|page| match page {
+            Ok(found) => found.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        })
     }
 
     /// What replaces each named mark at `positions` that has the name `group` with a mark.
     pub fn unname(&self, positions: &Positions, group: &[u8]) -> Result<Vec<Commit>> {
         let (shard, mut start, mut commits) = (self.copy.first_shard, Bytes::new(), Vec::new());
-        while let Some(named) = self.next_key(NAMED_MARK..=NAMED_MARK, positions, &mut start)? {
+        let mut seeks = usize::MAX;
+        while let Some(named) =
+            self.next_key(NAMED_MARK..=NAMED_MARK, positions, &mut start, &mut seeks)?
+        {
             start = [&named[..], b"\0"].concat().into();
             let revived = named.rsplit(|byte| *byte == b'-').next().and_then(keys::hex);
             let Some(((_, to, from), revived)) = names_in(&named).zip(revived) else { continue };
@@ -90,16 +104,17 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         Ok(commits)
     }
 
-    /// What deletes the outdated stubs of the next of `positions` that has any, from `start` on.
+    /// What deletes the outdated stubs of the next of `positions` that has any, from `start` on. It gives up
+    /// when it has no `seeks` left.
     pub fn next_old_stubs(
         &self,
         positions: &Positions,
         ages: &Ages,
-        start: &mut Bytes,
+        (start, seeks): (&mut Bytes, &mut usize),
     ) -> Result<Option<Op>> {
         let (shard, old) = (self.copy.first_shard, ages.seq_older_than(STUBS_LAST));
         while old > 0
-            && let Some(key) = self.next_key(STUB..=STUB, positions, start)?
+            && let Some(key) = self.next_key(STUB..=STUB, positions, start, seeks)?
         {
             let all = Scan::prefix(shard, key.slice(..keys::group_len(&key) + 2));
             *start = all.end.clone().expect("the prefix is text");
@@ -121,20 +136,25 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         Ok(None)
     }
 
-    /// The first own key of one of these `kinds`, from `start` on.
-    fn next_key(
+    /// The first own key of one of these `kinds`, from `start` on, unless it has no `seeks` left. It takes two
+    /// for each group.
+    pub(super) fn next_key(
         &self,
         kinds: RangeInclusive<u8>,
         positions: &Positions,
         start: &mut Bytes,
+        seeks: &mut usize,
     ) -> Result<Option<Bytes>> {
         for interval in positions.intervals() {
             let span = self.copy.span(self.copy.first_shard, interval);
-            *start = span.start.clone().max(start.clone());
-            while Some(&*start) < span.end.as_ref()
-                && let Some(Item { key, .. }) =
-                    self.first(Scan { start: start.clone(), ..span.clone() })?
-            {
+            while Some(&*start) < span.end.as_ref() {
+                let Some(left) = seeks.checked_sub(1) else { return Ok(None) };
+                *seeks = left;
+                let rest = Scan { start: span.start.clone().max(start.clone()), ..span.clone() };
+                let Some(Item { key, .. }) = self.first(rest)? else {
+                    *start = span.end.clone().expect("a span ends");
+                    break;
+                };
                 if names_in(&key).is_some_and(|it| kinds.contains(&it.0)) {
                     return Ok(Some(key));
                 }
@@ -155,41 +175,80 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
 
     /// Whether its receiver may have gone back since it was seen to have the kept letters of `outbox`.
     pub fn are_in_doubt(&self, outbox: &Outbox) -> Result<bool> {
+        let setbacks = self.setbacks()?;
+        Ok(self.delivered(outbox)?.is_some_and(|it| it.value.setbacks != setbacks))
+    }
+
+    fn setbacks(&self) -> Result<u64> {
         let mut setbacks = 0;
         for key in SETBACKS {
             let found = self.first(Scan::prefix(DEEDS_SHARD, key))?;
             setbacks ^= found.map_or(Ok(0), |it| records::decode::<u64>(&it.value))?;
         }
-        Ok(self.delivered(outbox)?.is_some_and(|it| it.value.setbacks != setbacks))
+        Ok(setbacks)
+    }
+
+    /// That of each of `outboxes`. One with none needs a round in any case.
+    pub fn standings(&self, outboxes: &[Outbox]) -> Result<Vec<Option<Standing>>> {
+        let setbacks = self.setbacks()?;
+        let standing = |outbox| {
+            let record = self.delivered(outbox)?.map(|it| it.value);
+            let sure = record.filter(|it| it.setbacks == setbacks);
+            Ok(sure.map(|it| Standing { site: it.site, first: it.first.seq.min(it.last.seq) }))
+        };
+        outboxes.iter().map(standing).collect()
+    }
+
+    /// For each of `outboxes`, the id of a letter up to `last` that may not have arrived, or else what it keeps.
+    pub fn progress(
+        &self,
+        outboxes: &[Outbox],
+        last: Seq,
+    ) -> Result<Vec<std::result::Result<Option<Kept>, Seq>>> {
+        let setbacks = self.setbacks()?;
+        let progress = |outbox: &Outbox| {
+            // A round between these reads can only make it look again.
+            let record = self.delivered(outbox)?.map(|it| it.value);
+            let next = self.first(outbox.after(self.copy, record.map_or(0, |it| it.last.id)))?;
+            let doubted = record.filter(|it| setbacks != it.setbacks).map(|it| it.last.id);
+            let waiting = next.as_ref().map(id_of).filter(|id| *id <= last).or(doubted);
+            Ok(waiting.map_or(Ok(record.map(Kept::from)), Err))
+        };
+        outboxes.iter().map(progress).collect()
     }
 
     /// Those of `outbox`, if there are any.
     pub fn kept(&self, outbox: &Outbox) -> Result<Option<Kept>> {
-        Ok(self.delivered(outbox)?.map(
-            |Saved { value: Delivered { site, last, course, .. }, version }| {
-                let Scan { shard, start, end, .. } =
-                    Scan::prefix(self.copy.first_shard, outbox.record(self.copy));
-                let forget = Op::DeleteRange { shard, start, end, before_seq: Some(version + 1) };
-                // They may be disowned before this is used.
-                let [own, disowned] =
-                    [outbox, &outbox.disowned()].map(|it| it.release(self.copy, last.id));
-                Kept {
-                    last: last.id,
-                    site,
-                    seq: last.seq,
-                    release: [own, disowned, forget],
-                    course,
-                }
-            },
-        ))
+        Ok(self.delivered(outbox)?.map(|it| it.value.into()))
+    }
+
+    /// The same, with what deletes them, and their record unless more have come.
+    pub fn release(&self, outbox: &Outbox) -> Result<Option<(Kept, Vec<Op>)>> {
+        // A later record comes with a later entry, so in this order none loses its own.
+        let entry = self.item(outbox.entry(self.copy, Filed::Kept))?;
+        let forget = |key, version: Seq| {
+            let Scan { shard, start, end, .. } = Scan::prefix(self.copy.first_shard, key);
+            Op::DeleteRange { shard, start, end, before_seq: Some(version + 1) }
+        };
+        Ok(self.delivered(outbox)?.map(|Saved { value, version }| {
+            // They may be disowned before this is used.
+            let both = [outbox, &outbox.disowned()];
+            let mut ops = Vec::from(both.map(|it| it.release(self.copy, value.last.id)));
+            ops.push(forget(outbox.record(self.copy), version));
+            ops.extend(entry.map(|it| forget(it.key, it.version)));
+            (value.into(), ops)
+        }))
     }
 
     /// What has their shard compacted once those are deleted, since their receiver has been erased.
     pub fn condemn(&self, outbox: &Outbox) -> Result<Option<Commit>> {
         let (shard, key) = (self.copy.first_shard, outbox.record(self.copy));
+        let entry = self.item(outbox.entry(self.copy, Filed::Kept))?;
         Ok(self.delivered(outbox)?.map(|Saved { value, version }| {
             let record = records::encode(&Delivered { erased: Some(value.last.id), ..value });
-            Commit::new().when(shard, key.clone(), Expect::Version(version)).put(shard, key, record)
+            let ops = entry.iter().map(|_| outbox.file(self.copy, Filed::Kept)).collect();
+            let commit = Commit { ops, ..Commit::new() };
+            commit.when(shard, key.clone(), Expect::Version(version)).put(shard, key, record)
         }))
     }
 
@@ -226,11 +285,15 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
     }
 
     fn get<T: serde::de::DeserializeOwned>(&self, key: Bytes) -> Result<Option<Saved<T>>> {
-        let found = self.first(Scan::prefix(self.copy.first_shard, key.clone()))?;
-        found.filter(|it| it.key == key).map(|it| records::saved(&it.value, it.version)).transpose()
+        self.item(key)?.map(|it| records::saved(&it.value, it.version)).transpose()
     }
 
-    fn first(&self, scan: Scan) -> Result<Option<Item>> {
+    pub(super) fn item(&self, key: Bytes) -> Result<Option<Item>> {
+        let found = self.first(Scan::prefix(self.copy.first_shard, key.clone()))?;
+        Ok(found.filter(|it| it.key == key))
+    }
+
+    pub(super) fn first(&self, scan: Scan) -> Result<Option<Item>> {
         let mut rest = Scan { limit: 1, ..scan };
         loop {
             let Page { mut entries, cursor, .. } = (self.scan)(rest.clone())?;
@@ -243,7 +306,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
 }
 
 /// The bound above all keys that have the kind and the names of `key`.
-fn past_names(key: &[u8]) -> Bytes {
+pub(super) fn past_names(key: &[u8]) -> Bytes {
     let names = key.split(|byte| *byte == b'-').next().unwrap_or(key);
     [names, b"."].concat().into()
 }

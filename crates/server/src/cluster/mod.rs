@@ -141,6 +141,8 @@ struct Shared {
     vouched: SetOnce<()>,
     /// See [`Replica::note_backup_fault`].
     backup_fault: parking_lot::Mutex<Option<String>>,
+    /// See [`Replica::note_waiting_letters`].
+    waiting_letters: parking_lot::Mutex<Option<String>>,
     /// See [`Metered`].
     received: Arc<AtomicU64>,
     /// The bytes that have come on the connections of this node's own fetches.
@@ -181,6 +183,7 @@ impl Member {
             attendance: SetOnce::new(),
             vouched: SetOnce::new(),
             backup_fault: Default::default(),
+            waiting_letters: <_>::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
             lone_listing: lone_listing::LoneListing::default(),
@@ -398,6 +401,10 @@ impl Replica for Member {
 
     fn note_backup_fault(&self, fault: Option<String>) {
         *self.0.backup_fault.lock() = fault;
+    }
+
+    fn note_waiting_letters(&self, why: Option<String>) {
+        *self.0.waiting_letters.lock() = why;
     }
 
     fn cluster_map(&self) -> Arc<pb::ClusterMap> {

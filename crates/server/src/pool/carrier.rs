@@ -143,6 +143,10 @@ impl Fleet for Carrier {
         self.links.partitions()
     }
 
+    fn level(&self) -> shardroot_store::Level {
+        self.links.level()
+    }
+
     fn now(&self) -> Duration {
         self.links.now()
     }

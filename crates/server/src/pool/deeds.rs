@@ -272,7 +272,10 @@ impl Placer<'_> {
                         let may_be_undone = is_in_doubt || !tells && self.1.standing().is_lone();
                         it.author = Author::of(store, may_be_undone, commit.id.as_ref());
                     }
-                    it.level = self.2.as_ref().map(|upgrade| upgrade.level);
+                    // A listed copy may have come from a partition that heard of the level first.
+                    let is_listed = |it: &Seat| view.survey.listed.contains(&it.copy.number);
+                    let is_early = self.2.is_some() && !seat.is_some_and(is_listed);
+                    it.level = is_early.then(|| store.levels().level);
                     it.commit((&group, position), seat, commit)
                 });
                 commit.id.iter_mut().for_each(|id| id.may_have_posted |= is_in_doubt);

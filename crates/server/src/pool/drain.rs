@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use shardroot_groups::keys::Copy;
 use shardroot_groups::records::{Part, Saved};
-use shardroot_groups::{Fleet, Host, Kept, Letters, Outbox, Position, Positions};
-use shardroot_store::{Deed, Group, Seq, Store};
+use shardroot_groups::{Finder, Fleet, Kept, Letters, Outbox, Position, Positions, Wanted};
+use shardroot_store::{Deed, Group, Page, Scan, Seq, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
@@ -22,6 +22,50 @@ const SILENCE: Duration = Duration::from_secs(2);
 const ASKED: usize = 256;
 /// A reply names so many outboxes.
 const NAMED: usize = 4;
+/// About the most outboxes that one request holds at a time.
+const PAGE: usize = 1024;
+
+/// Some of a copy's outboxes, a page at a time, through a function that scans its store or a snapshot.
+pub(crate) struct Outboxes<S> {
+    copy: Copy,
+    scan: S,
+    /// It is away while a page is read.
+    finder: Option<Finder>,
+}
+
+impl<S: Fn(Scan) -> shardroot_store::Result<Page> + Clone + Send + 'static> Outboxes<S> {
+    pub fn new(scan: S, Part { copy, positions, .. }: &Part, wanted: Wanted) -> Self {
+        Self::of_copy(scan, *copy, Finder::new(wanted, positions.clone()))
+    }
+
+    pub fn of_copy(scan: S, copy: Copy, finder: Finder) -> Self {
+        Self { copy, scan, finder: Some(finder) }
+    }
+
+    /// The next that there are, each once.
+    pub async fn next(&mut self) -> Result<Option<Vec<Outbox>>, Status> {
+        let Some(mut finder) = self.finder.take() else { return Ok(None) };
+        let letters = Letters::new(self.copy, self.scan.clone());
+        let page = blocking(move || {
+            let mut found = BTreeSet::new();
+            while !finder.has_ended() && found.len() < PAGE / 2 {
+                found.extend(finder.next(&letters, PAGE - found.len())?);
+            }
+            Ok((Vec::from_iter(found), finder))
+        });
+        let (found, finder) = page.await?;
+        self.finder = Some(finder).filter(|it| !it.has_ended());
+        Ok(Some(found).filter(|it| !it.is_empty()))
+    }
+}
+
+/// For [`Outboxes`].
+pub(crate) fn scanning(
+    store: &Store,
+) -> impl Fn(Scan) -> shardroot_store::Result<Page> + Clone + Send + use<> {
+    let store = store.clone();
+    move |scan| store.scan(scan)
+}
 
 impl Service {
     /// Answers `Groups.Letters`.
@@ -38,11 +82,9 @@ impl Service {
         let deadline = deadline();
         for deed in view.survey.deeds() {
             let (Part { copy, positions, .. }, own) = (deed.value.clone(), under(&store, deed));
-            let (reader, part, name) = (own.clone(), deed.value.clone(), group.clone());
-            let found = blocking(move || Host::outboxes(&reader, &part, Some(&name))).await?;
+            let found = Outboxes::new(scanning(&own), &deed.value, Wanted::Of(group.clone()));
             // Letters that came with a move are older than its deed.
-            let waiting =
-                self.await_letters(&own, copy, found, up_to.max(deed.version), deadline).await?;
+            let waiting = self.await_all(&own, found, up_to.max(deed.version), deadline).await?;
             if positions.contains(Position::of(&group)) {
                 let (reader, group) = (own.clone(), Group::new(group.clone()));
                 reply.has_keys = blocking(move || has_keys(&reader, copy, &group)).await.ok();
@@ -53,11 +95,32 @@ impl Service {
                 cleared.add(&positions);
             }
             for (outbox, id) in waiting {
-                reply.progress = reply.progress.wrapping_add(id);
+                reply.progress = reply
+                    .progress
+                    .wrapping_add(id ^ Position::of(&outbox.to).0 ^ outbox.position().0);
                 reply.waiting.extend((reply.waiting.len() < NAMED).then(|| outbox.to_string()));
             }
         }
         Ok(pb::LettersLeft { positions: cleared.to_string(), ..reply })
+    }
+
+    /// The same as [`await_letters`](Self::await_letters) for each page, up to the first in which any still wait.
+    pub(crate) async fn await_all(
+        self: &Arc<Self>,
+        store: &Store,
+        mut outboxes: Outboxes<
+            impl Fn(Scan) -> shardroot_store::Result<Page> + Clone + Send + 'static,
+        >,
+        last: Seq,
+        deadline: Instant,
+    ) -> Result<Vec<(Outbox, Seq)>, Status> {
+        while let Some(page) = outboxes.next().await? {
+            let waiting = self.await_letters(store, outboxes.copy, page, last, deadline).await?;
+            if !waiting.is_empty() {
+                return Ok(waiting);
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Gives the letters of `outboxes` up to the id `last` time to arrive. It returns those that still
@@ -76,14 +139,12 @@ impl Service {
             let look = blocking(move || {
                 let letters = Letters::new(copy, |it| store.scan(it));
                 let (mut waiting, mut arrived) = (Vec::new(), Vec::new());
-                for outbox in outboxes {
-                    // A round between these reads can only make it look again.
-                    let (is_doubted, kept) =
-                        (letters.are_in_doubt(&outbox)?, letters.kept(&outbox)?);
-                    let doubted = kept.as_ref().filter(|_| is_doubted).map(|it| it.last);
-                    match letters.first_waiting(&outbox)?.filter(|id| *id <= last).or(doubted) {
-                        Some(id) => waiting.push((outbox, id)),
-                        None => arrived.extend(kept.map(|it| (outbox, it))),
+                for (progress, outbox) in
+                    letters.progress(&outboxes, last)?.into_iter().zip(outboxes)
+                {
+                    match progress {
+                        Err(id) => waiting.push((outbox, id)),
+                        Ok(kept) => arrived.extend(kept.map(|it| (outbox, it))),
                     }
                 }
                 Ok((waiting, arrived))

@@ -12,7 +12,7 @@
 //! | `timers` | Has a leader carry out timers, and reads wait for late ones |
 //! | `legal` | Sets, lists and removes legal holds, and reads what they have preserved |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
-//! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
+//! | `post`, `shares` | Has a leader find and deliver its groups' letters, and shares its couriers out |
 //! | `posted` | Tells those tasks of new letters and rules |
 //! | `recall` | Has senders deliver again what a lone node may have lost |
 //! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |

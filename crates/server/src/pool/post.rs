@@ -1,150 +1,335 @@
 //! Has a leader deliver its groups' letters.
 //!
-//! It hears of an outbox once a commit that posted to it has its outcome. It searches a copy for the
-//! others when it begins to serve that: after an election, a take, a thaw or a reconcile. It
-//! searches every copy after any revival in the pool, since a receiver may then lack letters that it had.
+//! It hears of an outbox once a commit that posted to it has its outcome. It [searches](search) for the
+//! others when it begins to serve a copy: after an election, a take, a thaw or a reconcile. It
+//! does so after any revival in the pool too, since a receiver may then lack letters that it had.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+mod lines;
+mod search;
+
+use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use shardroot_groups::records::{Part, Saved, Site};
-use shardroot_groups::{CATALOGUE, Courier, Host, Letters, Outbox, Pool, ROUND_BYTES};
+use shardroot_groups::{
+    CATALOGUE, Courier, Fault, Filed, Host, Letters, Outbox, Pool, Positions, ROUND_BYTES,
+    weight_of,
+};
 use shardroot_store::{Bytes, Commit};
 use shardroot_wire::pb::Role;
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
 
+use self::lines::{Atlas, Class, Lines};
 use super::carrier::Carrier;
-use super::keeper::{led, note};
+use super::keeper::led;
 use super::shares::{Holder, Shares};
 use crate::cluster::map;
 use crate::service::{Service, blocking};
 
 /// The most outboxes that are delivered at once.
 const COURIERS: usize = 512;
-/// About the most bytes of letters that they have read. Each is copied a few times on its way.
+/// About the most memory that their letters take.
 const CARRIED: usize = 24 << 20;
-/// A search slows down while so many outboxes are in line, and finds a sixteenth of that at a time.
-const BACKLOG: usize = 4096;
-/// Beyond so many outboxes that failed, it forgets them, and searches again.
-const MOST_FAILED: usize = 32_768;
+/// A commit with more letters than this does not have them pass a backlog.
+const FEW_LETTERS: usize = 16;
+/// Beyond so many outboxes that it has yet to put in line, they are left to a search.
+const MOST_NEWS: usize = 65_536;
 /// How often a leader with letters asks the catalogue and its own store about revivals.
 const REVIVALS_EVERY: Duration = Duration::from_secs(2);
-/// How often it looks for new deeds, and tries the outboxes that failed.
+/// How often it looks for new deeds, and tries outboxes that failed.
 const TICK: Duration = Duration::from_millis(200);
+/// How often it looks whether the receivers of those have moved.
+const SORT_EVERY: Duration = Duration::from_secs(1);
+/// `cluster status` tells of letters that have waited so long.
+const LONG: Duration = Duration::from_secs(5);
 const HINTS_EVERY: Duration = Duration::from_secs(60);
 /// A commit whose outcome was unknown may be saved later, and a kept letter may come to be secured.
-/// So every copy is searched this often.
+/// So all are searched for this often.
 const SEARCH_EVERY: Duration = Duration::from_secs(300);
 /// How often each copy is searched for outdated stubs, and how often it looks for one that is due.
 const SWEEP_EVERY: [Duration; 2] = [Duration::from_secs(24 * 3600), Duration::from_secs(10)];
-/// The most positions whose stubs one commit deletes.
-const SWEPT: usize = 256;
+/// The most positions whose stubs one commit deletes, and the most seeks that it takes to find them.
+const SWEPT: (usize, usize) = (256, 4096);
 
 /// The outboxes that may have new letters.
 #[derive(Default)]
 pub(crate) struct Due {
-    outboxes: Mutex<HashSet<Outbox>>,
+    /// With whether any were left out.
+    outboxes: Mutex<(HashMap<Outbox, Class>, bool)>,
     news: Notify,
     /// When it last had any.
     added: Mutex<Option<Instant>>,
-    /// How many of them wait for a courier.
-    backlog: AtomicUsize,
-    /// Every copy is to be searched again.
-    is_incomplete: AtomicBool,
+    /// Some receivers may have gone back.
+    is_revived: AtomicBool,
+    /// Each commit that may be placed below the level of the index has a clone, until its outcome.
+    early: Arc<()>,
+    is_late: AtomicBool,
+}
+
+/// What the tasks of this module share.
+struct Office<'a> {
+    service: &'a Arc<Service>,
+    courier: Courier<Carrier>,
+    lines: Mutex<Lines>,
+    /// Told when a search may be able to go on.
+    room: Notify,
+    /// Told when the copies with no index are to be walked.
+    walk: Notify,
+    hinted: Mutex<Option<Instant>>,
+    /// The review of kept letters follows a revival, so it does not rest.
+    is_urgent: AtomicBool,
+    /// A search was given up.
+    is_lost: AtomicBool,
+}
+
+/// Keeps work that nobody waits for to a small share of a core, once it has proved long.
+#[derive(Default)]
+pub(super) struct Leisure {
+    /// Until when it has used up that share.
+    spent: Option<Instant>,
+}
+
+impl Leisure {
+    const SHARE: u32 = 64;
+    /// What it may take at once.
+    const BURST: Duration = Duration::from_millis(250);
+    /// A step that took longer has waited for something.
+    const STEP: Duration = Duration::from_millis(20);
+
+    /// Call it after each step, which `began` then.
+    async fn rest_after(&mut self, began: Instant) {
+        let cost = began.elapsed().min(Self::STEP) * Self::SHARE;
+        let spent = *self.spent.insert(self.spent.unwrap_or(began).max(began) + cost);
+        sleep(spent.duration_since(Instant::now() + Self::BURST * Self::SHARE)).await;
+    }
 }
 
 impl Due {
+    /// Says that some receivers may have gone back.
     pub fn search_again(&self) {
-        self.is_incomplete.store(true, Relaxed);
+        self.is_revived.store(true, Relaxed);
     }
 
+    /// Adds some that were asked for together.
     pub fn add(&self, outboxes: Vec<Outbox>) {
-        if !outboxes.is_empty() {
-            self.outboxes.lock().extend(outboxes);
-            *self.added.lock() = Some(Instant::now());
+        let count = outboxes.len();
+        self.add_each(outboxes.into_iter().map(|it| (it, count)));
+    }
+
+    /// The same for some that each came among so many.
+    pub fn add_each(&self, outboxes: impl ExactSizeIterator<Item = (Outbox, usize)>) {
+        if outboxes.len() == 0 {
+            return;
+        }
+        let (news, has_gap) = &mut *self.outboxes.lock();
+        for (outbox, count) in outboxes {
+            let class = if count > FEW_LETTERS { Class::Wide } else { Class::Prompt };
+            if news.len() < MOST_NEWS {
+                news.entry(outbox).and_modify(|it| *it = class.min(*it)).or_insert(class);
+            } else {
+                *has_gap = true;
+            }
+        }
+        self.wake(true);
+    }
+
+    fn wake(&self, has_news: bool) {
+        if has_news {
+            self.note_letters();
             self.news.notify_one();
         }
+    }
+
+    fn note_letters(&self) {
+        *self.added.lock() = Some(Instant::now());
+    }
+
+    /// Take it before a commit with letters or rules learns the level, and keep it until its outcome.
+    pub fn while_early(&self) -> Option<Arc<()>> {
+        (!self.is_late.load(SeqCst)).then(|| self.early.clone())
+    }
+
+    /// Ask only at the level of the index. It says whether every such commit now has its entries.
+    fn has_no_early_commit(&self) -> bool {
+        self.is_late.store(true, SeqCst);
+        Arc::strong_count(&self.early) == 1
+    }
+}
+
+impl Atlas for Courier<Carrier> {
+    fn guess_from(&self, position: u64) -> (Holder, Range<u64>) {
+        self.guess_from(position)
+    }
+
+    fn is_silent(&self, holder: Holder) -> bool {
+        holder.is_some_and(|it| self.is_silent(it))
     }
 }
 
 /// Runs for as long as the node does.
 pub(super) async fn post(service: &Arc<Service>) {
+    let courier = Courier::new(Pool(Carrier::new(service.pool().0)));
+    let (lines, room, walk, hinted, is_urgent, is_lost) = Default::default();
+    let office = Office { service, courier, lines, room, walk, hinted, is_urgent, is_lost };
     tokio::join!(
-        search(service),
-        deliver(service),
+        office.deliver(),
+        office.watch_deeds(),
+        office.search(Filed::Waiting),
+        office.search(Filed::Kept),
+        office.walk_unlisted(),
+        office.clear_strays(),
         sweep(service),
-        watch_revivals(service, || CATALOGUE),
-        watch_revivals(service, || service.standing().partition)
+        office.watch_revivals(|| CATALOGUE),
+        office.watch_revivals(|| service.standing().partition)
     );
 }
 
-async fn watch_revivals(service: &Arc<Service>, partition: impl Fn() -> u32) {
-    let (due, mut last) = (&service.pooling.due, None);
-    loop {
-        sleep(REVIVALS_EVERY).await;
-        let has_letters = due.added.lock().is_some_and(|at| at.elapsed() < 2 * SEARCH_EVERY);
-        if has_letters
-            && let Ok(revival) = service.pool().last_revival(partition()).await
-            // A partition may be retired before its recall has ended.
-            && let now = (revival, map::live(&service.replica.cluster_map()).count())
-            && last.replace(now.clone()) != Some(now)
-        {
-            due.search_again();
-        }
-    }
-}
-
-async fn search(service: &Arc<Service>) {
-    let mut searched = HashMap::<_, Instant>::new();
-    loop {
-        sleep(TICK).await;
-        let (Some(view), Ok(store)) = (led(service).await, service.serving(&<_>::default())) else {
-            searched.clear();
-            continue;
-        };
-        let is_complete = !service.pooling.due.is_incomplete.swap(false, Relaxed);
-        searched.retain(|_, at| is_complete && at.elapsed() < SEARCH_EVERY);
-        for deed in view.survey.deeds() {
-            let (key, part) = ((store.fence(), deed.value.key(), deed.version), &deed.value);
-            if !searched.contains_key(&key) && search_part(service, part).await.is_ok() {
-                searched.insert(key, Instant::now());
+impl Office<'_> {
+    async fn watch_revivals(&self, partition: impl Fn() -> u32) {
+        let (service, due, mut last) = (self.service, &self.service.pooling.due, None);
+        loop {
+            sleep(REVIVALS_EVERY).await;
+            let has_letters = due.added.lock().is_some_and(|at| at.elapsed() < 2 * SEARCH_EVERY);
+            if has_letters
+                && let Ok(revival) = service.pool().last_revival(partition()).await
+                // A partition may be retired before its recall has ended.
+                && let now = (revival, map::live(&service.replica.cluster_map()).count())
+            {
+                match last.replace(now.clone()) {
+                    Some(last) if last != now => due.search_again(),
+                    Some(_) => {}
+                    // One may have come since the last review began.
+                    None => self.is_lost.store(true, Relaxed),
+                }
             }
         }
     }
-}
 
-async fn search_part(service: &Service, part: &Part) -> Result<(), tonic::Status> {
-    let (due, mut start) = (&service.pooling.due, Bytes::new());
-    loop {
-        // A new leader may not show all that was saved until it has passed a barrier.
-        let (store, part) = (service.for_reads(&<_>::default()).await?, part.clone());
-        let page = blocking(move || {
-            let letters = Letters::new(part.copy, |scan| store.scan(scan));
-            let next = || letters.next_outbox(&part.positions, &mut start).transpose();
-            let found =
-                std::iter::from_fn(next).take(BACKLOG / 16).collect::<Result<Vec<_>, _>>()?;
-            Ok((found, start))
-        });
-        let found;
-        (found, start) = page.await?;
-        if found.is_empty() {
-            return Ok(());
+    async fn take_hints(&self) {
+        if self.hinted.lock().is_none_or(|at| at.elapsed() > HINTS_EVERY) {
+            for (partition, positions) in self.service.hints().await.positions {
+                self.courier.hint(partition, &positions.parse().unwrap_or_default());
+            }
+            *self.hinted.lock() = Some(Instant::now());
         }
-        due.add(found);
-        if due.backlog.load(Relaxed) > BACKLOG {
-            sleep(TICK).await;
+    }
+
+    async fn deliver(&self) {
+        let (due, atlas) = (&self.service.pooling.due, &self.courier);
+        let (couriers, carried) = (Shares::new(COURIERS), &Shares::new(CARRIED));
+        let (mut running, mut ticks) = (FuturesUnordered::new(), interval(TICK));
+        let (mut sorted, mut has_reported) = (Instant::now(), false);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            let is_idle = self.lines.lock().is_idle();
+            tokio::select! {
+                () = due.news.notified() => {
+                    if running.is_empty() {
+                        self.take_hints().await;
+                    }
+                    let (news, has_gap) = std::mem::take(&mut *due.outboxes.lock());
+                    let mut lines = self.lines.lock();
+                    news.into_iter().for_each(|(outbox, class)| lines.add(atlas, outbox, class));
+                    if has_gap {
+                        *lines.unsearched(Filed::Waiting) = Positions::all();
+                    }
+                }
+                now = ticks.tick(), if !is_idle => {
+                    let mut lines = self.lines.lock();
+                    if now >= sorted + SORT_EVERY {
+                        lines.sort(atlas);
+                        sorted = now;
+                    }
+                    lines.tick(Instant::now());
+                    due.note_letters();
+                    let report = report(&lines);
+                    match (&report, std::mem::replace(&mut has_reported, report.is_some())) {
+                        (Some(report), false) => tracing::warn!("{report}"),
+                        (None, true) => tracing::info!("no letter waits any more"),
+                        _ => {}
+                    }
+                    self.service.replica.note_waiting_letters(report);
+                }
+                Some(first) = running.next() => {
+                    let mut ended = vec![first];
+                    while let Some(Some(next)) = running.next().now_or_never() {
+                        ended.push(next);
+                    }
+                    let mut lines = self.lines.lock();
+                    ended.into_iter().for_each(|(turn, has_more)| lines.end(atlas, turn, has_more));
+                }
+            }
+            let turns = self.lines.lock().begin(atlas, |holder| couriers.try_take(holder, 1));
+            if !turns.is_empty() {
+                self.room.notify_waiters();
+            }
+            running.extend(turns.into_iter().map(|(turn, share)| async move {
+                let (has_more, _share) = (self.round(carried, &turn.ticket.outbox).await, share);
+                (turn, has_more)
+            }));
         }
+    }
+
+    /// Says whether `outbox` may have more, or why it failed. Whoever serves its sender next will find it.
+    async fn round(&self, carried: &Shares, outbox: &Outbox) -> Result<bool, String> {
+        let Some(view) = led(self.service).await else {
+            let is_deposed = matches!(self.service.standing().role, Role::Follower | Role::Standby);
+            return if is_deposed {
+                Ok(false)
+            } else {
+                Err("their own partition does not serve".into())
+            };
+        };
+        let Some((seat, _)) = view.seat_at(outbox.position()) else { return Ok(false) };
+        let delivered = async {
+            let round = self.courier.begin(view.survey.site, seat, outbox).await?;
+            let holder = Some(round.partition());
+            let mut share = carried.take(holder, ROUND_BYTES).await;
+            let mut letters = round.collect().await?;
+            // Many small letters take more than their bytes. It may not wait for room while it holds some.
+            let weight: usize = letters.entries.iter().map(weight_of).sum();
+            let more = weight.checked_sub(ROUND_BYTES).map(|it| carried.try_take(holder, it));
+            if let Some(None) = more {
+                let mut sum = 0;
+                let is_beyond = |it| {
+                    sum += weight_of(it);
+                    sum - weight_of(it) >= ROUND_BYTES
+                };
+                if let Some(at) = letters.entries.iter().position(is_beyond) {
+                    letters.cursor = letters.entries.drain(at..).next().map(|it| it.key);
+                }
+            }
+            share.shrink_to(weight);
+            round.deliver(letters).await
+        };
+        delivered.await.map_err(|fault: Fault| {
+            tracing::debug!("letters wait: {fault}");
+            fault.to_string()
+        })
     }
 }
 
+/// Which letters have waited for long and why.
+fn report(lines: &Lines) -> Option<String> {
+    let mut troubles = lines.troubles(LONG);
+    let (holder, why) = troubles.next()?;
+    let to = holder.map_or("groups that it cannot find".into(), map::name);
+    Some(match troubles.count() {
+        0 => format!("letters to {to} wait: {why}"),
+        more => format!("letters to {to} and {more} more partitions wait: {why}"),
+    })
+}
+
 async fn sweep(service: &Arc<Service>) {
-    let mut swept = HashMap::<_, Instant>::new();
+    let (mut swept, mut leisure) = (HashMap::<_, Instant>::new(), Leisure::default());
     loop {
         sleep(SWEEP_EVERY[1]).await;
         swept.retain(|_, at| at.elapsed() < SWEEP_EVERY[0]);
@@ -152,7 +337,7 @@ async fn sweep(service: &Arc<Service>) {
         for deed in view.survey.deeds() {
             let key = (deed.value.key(), deed.version);
             if !swept.contains_key(&key)
-                && sweep_part(service, view.survey.site, deed).await.is_ok()
+                && sweep_part(service, view.survey.site, deed, &mut leisure).await.is_ok()
             {
                 swept.insert(key, Instant::now());
             }
@@ -164,98 +349,28 @@ async fn sweep_part(
     service: &Arc<Service>,
     site: Site,
     deed: &Saved<Part>,
+    leisure: &mut Leisure,
 ) -> Result<(), tonic::Status> {
     let (store, mut start) = (service.for_reads(&<_>::default()).await?, Bytes::new());
     loop {
-        let (store, part) = (store.clone(), deed.value.clone());
+        let (store, part, began) = (store.clone(), deed.value.clone(), Instant::now());
         let page = blocking(move || {
             let (letters, ages) =
                 (Letters::new(part.copy, |it| store.scan(it)), Host::ages(&store, part.copy)?);
-            let next = || letters.next_old_stubs(&part.positions, &ages, &mut start).transpose();
-            let ops = std::iter::from_fn(next).take(SWEPT).collect::<Result<Vec<_>, _>>()?;
-            Ok((Commit { ops, ..Commit::new() }, start))
+            let mut seeks = SWEPT.1;
+            let next = || {
+                letters.next_old_stubs(&part.positions, &ages, (&mut start, &mut seeks)).transpose()
+            };
+            let ops = std::iter::from_fn(next).take(SWEPT.0).collect::<Result<Vec<_>, _>>()?;
+            Ok((Commit { ops, ..Commit::new() }, start, seeks))
         });
-        let commit;
-        (commit, start) = page.await?;
-        if commit.ops.is_empty() {
+        let (commit, seeks);
+        (commit, start, seeks) = page.await?;
+        leisure.rest_after(began).await;
+        if !commit.ops.is_empty() {
+            service.commit_under(site, deed, commit).await?;
+        } else if seeks > 0 {
             return Ok(());
         }
-        service.commit_under(site, deed, commit).await?;
     }
-}
-
-async fn deliver(service: &Arc<Service>) {
-    let (due, courier) = (&service.pooling.due, Courier::new(Pool(Carrier::new(service.pool().0))));
-    // Each outbox that is in line, running or failed, and whether it has had news since its round began.
-    let mut known = HashMap::<Outbox, bool>::new();
-    let (couriers, carried) = (Shares::new(COURIERS), Shares::new(CARRIED));
-    let (courier, carried) = (&courier, &carried);
-    let mut lines = HashMap::<Holder, VecDeque<Outbox>>::new();
-    let (mut queued, mut running, mut failed) = (Vec::new(), FuturesUnordered::new(), Vec::new());
-    let (mut ticks, mut hinted) = (interval(TICK), None::<Instant>);
-    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    loop {
-        tokio::select! {
-            () = due.news.notified() => {
-                let news = std::mem::take(&mut *due.outboxes.lock());
-                queued.extend(news.into_iter().filter(|it| known.insert(it.clone(), true).is_none()));
-            }
-            _ = ticks.tick(), if !failed.is_empty() => queued.append(&mut failed),
-            Some((outbox, has_more)) = running.next() => match has_more {
-                None if failed.len() < MOST_FAILED => failed.push(outbox),
-                None => {
-                    known.remove(&outbox);
-                    due.search_again();
-                }
-                Some(false) if !known[&outbox] => drop(known.remove(&outbox)),
-                Some(_) => queued.push(outbox),
-            },
-        }
-        if running.is_empty() && hinted.is_none_or(|at| at.elapsed() > HINTS_EVERY) {
-            for (partition, positions) in service.hints().await.positions {
-                courier.hint(partition, &positions.parse().unwrap_or_default());
-            }
-            hinted = Some(Instant::now());
-        }
-        for outbox in queued.drain(..) {
-            lines.entry(courier.guess(&outbox.to)).or_default().push_back(outbox);
-        }
-        lines.retain(|partition, line| {
-            while !line.is_empty()
-                && let Some(share) = couriers.try_take(*partition, 1)
-            {
-                let outbox = line.pop_front().expect("it is not empty");
-                known.insert(outbox.clone(), false);
-                running.push(async move {
-                    let (has_more, _share) =
-                        (round(service, courier, carried, &outbox).await, share);
-                    (outbox, has_more)
-                });
-            }
-            !line.is_empty()
-        });
-        due.backlog.store(lines.values().map(VecDeque::len).sum(), Relaxed);
-    }
-}
-
-/// Says whether `outbox` may have more, unless it failed. Whoever serves its sender next will find it.
-async fn round(
-    service: &Service,
-    courier: &Courier<Carrier>,
-    carried: &Shares,
-    outbox: &Outbox,
-) -> Option<bool> {
-    let Some(view) = led(service).await else {
-        let is_deposed = matches!(service.standing().role, Role::Follower | Role::Standby);
-        return is_deposed.then_some(false);
-    };
-    let Some((seat, _)) = view.seat_at(outbox.position()) else { return Some(false) };
-    let delivered = async {
-        let round = courier.begin(view.survey.site, seat, outbox).await?;
-        let mut share = carried.take(Some(round.partition()), ROUND_BYTES).await;
-        let letters = round.collect().await?;
-        share.shrink_to(letters.entries.iter().map(|it| it.value.len()).sum());
-        round.deliver(letters).await
-    };
-    note("letters wait", delivered.await)
 }

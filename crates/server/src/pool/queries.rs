@@ -8,7 +8,7 @@ use shardroot_groups::keys::{self, Copy};
 use shardroot_groups::loads::{self, KeyAges};
 use shardroot_groups::records::{Part, State, Survey};
 use shardroot_groups::timers::{self, Timer};
-use shardroot_groups::{Fleet, Host, Letters, Outbox, Positions};
+use shardroot_groups::{Finder, Fleet, Host, Letters, Outbox, Positions, Wanted};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::pb::groups_client::GroupsClient;
@@ -19,6 +19,7 @@ use tonic::Status;
 
 use super::check_plain;
 use super::deeds::PLAIN;
+use super::drain::Outboxes;
 use super::rpc::check_size;
 use crate::net::frame;
 use crate::service::{Pages, Pieces, Service, SharedSnapshot, blocking};
@@ -182,16 +183,14 @@ impl Service {
             }
         }
         let (read, name) = (snapshot.clone(), group.name.clone());
-        let sent = self.read_history(move || {
-            let letters = Letters::new(copy, |it| read.scan(it));
-            Ok((letters.outboxes_of(&name)?, letters.first_waiting(&Outbox::new(&name, &name))?))
+        let lacked = self.read_history(move || {
+            Letters::new(copy, |it| read.scan(it)).first_waiting(&Outbox::new(&name, &name))
         });
-        let ((sent, lacked), last) = (sent.await?, snapshot.head().seq);
-        let has_letters = lacked.is_some()
-            || !self
-                .await_letters(&live, copy, sent, last, super::drain::deadline())
-                .await?
-                .is_empty();
+        let (read, last) = (snapshot.clone(), snapshot.head().seq);
+        let sent = Finder::new(Wanted::From(group.name.clone()), Positions::all());
+        let sent = Outboxes::of_copy(move |it| read.scan(it), copy, sent);
+        let has_letters = lacked.await?.is_some()
+            || !self.await_all(&live, sent, last, super::drain::deadline()).await?.is_empty();
         let (read, name) = (snapshot.clone(), group.name.clone());
         let aged = self.read_history(move || {
             let loads = read.items(loads::scan(copy, &copy.group_prefix(&name)));

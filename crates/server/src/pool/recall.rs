@@ -15,11 +15,12 @@ use shardroot_groups::doubts::was_lone;
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::recall::setbacks;
 use shardroot_groups::records::{Site, Survey};
-use shardroot_groups::{Fleet, Host, Letters, Position, Positions};
+use shardroot_groups::{Fleet, Letters, Position, Positions, Wanted};
 use shardroot_store::{Seq, Store};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
+use super::drain::{Outboxes, scanning};
 use crate::pool::{deadline, led, under};
 use crate::service::{Service, blocking};
 
@@ -201,30 +202,34 @@ impl Service {
             if left.iter().any(|it| it[1].is_empty()) && Instant::now() >= deadline {
                 break;
             }
-            let own = under(store, deed);
-            let (reader, part) = (own.clone(), deed.value.clone());
-            let receivers = receivers.clone();
-            let find = blocking(move || {
-                let (letters, mut found) =
-                    (Letters::new(part.copy, |it| reader.scan(it)), Vec::new());
-                for outbox in Host::outboxes(&reader, &part, None)? {
-                    if receivers.contains(Position::of(&outbox.to))
-                        || letters.kept(&outbox)?.is_some_and(|it| it.site.partition == of)
+            let (own, copy, mut waiting) =
+                (under(store, deed), deed.value.copy, Positions::default());
+            let mut outboxes = Outboxes::new(scanning(&own), &deed.value, Wanted::All);
+            while let Some(page) = outboxes.next().await? {
+                let (letters, receivers) = (Letters::new(copy, scanning(&own)), receivers.clone());
+                let find = blocking(move || {
+                    let mut found = Vec::new();
+                    for outbox in page {
+                        if receivers.contains(Position::of(&outbox.to))
+                            || letters.kept(&outbox)?.is_some_and(|it| it.site.partition == of)
+                        {
+                            found.push(outbox);
+                        }
+                    }
+                    Ok(found)
+                });
+                let found = find.await?;
+                if !found.is_empty() {
+                    // Letters that came with a move are older than its deed.
+                    let last =
+                        self.doubt_once(store, view.survey.site, run).await?.max(deed.version);
+                    for (outbox, _) in self.await_letters(&own, copy, found, last, deadline).await?
                     {
-                        found.push(outbox);
+                        waiting.add(&Position::of(&outbox.to).into());
                     }
                 }
-                Ok(found)
-            });
-            let mut found = find.await?;
-            if !found.is_empty() {
-                // Letters that came with a move are older than its deed.
-                let last = self.doubt_once(store, view.survey.site, run).await?.max(deed.version);
-                let waiting = self.await_letters(&own, deed.value.copy, found, last, deadline);
-                found = waiting.await?.into_iter().map(|it| it.0).collect();
             }
-            let waiting = found.iter().map(|it| Position::of(&it.to).0).map(|it| it..it + 1);
-            left.push([deed.value.positions.clone(), waiting.collect()]);
+            left.push([deed.value.positions.clone(), waiting]);
         }
         Ok(left)
     }

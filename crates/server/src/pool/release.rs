@@ -3,20 +3,21 @@
 //! Even so, none goes while its receiver may still lose it. An erasure does not wait for that, and
 //! leaves it to the couriers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use shardroot_groups::fleet::Carry;
-use shardroot_groups::records::{Part, Saved, Site};
-use shardroot_groups::{Gone, Host, Kept, Letters, Outbox, Position, Positions};
+use shardroot_groups::keys::Copy;
+use shardroot_groups::records::{Part, Saved, Site, Survey};
+use shardroot_groups::{Gone, Kept, Letters, Outbox, Position, Positions, Wanted};
 use shardroot_store::{Bytes, Commit, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use super::drain::under;
+use super::drain::{Outboxes, scanning, under};
 use crate::service::{Service, blocking};
 
 /// A restore to one time may return two partitions to moments this far apart.
@@ -24,8 +25,6 @@ const SKEW: Duration = Duration::from_secs(2);
 /// It waits for this many of its own backups' periods, and this much more.
 const PATIENCE: (u32, Duration) = (3, Duration::from_secs(15));
 const POLL: Duration = Duration::from_millis(200);
-/// The most outboxes whose letters one commit deletes.
-const BATCH: usize = 256;
 /// How many outboxes' records it changes at once, and how often it tries one that a courier changes too.
 const AT_ONCE: usize = 32;
 const TRIES: usize = 16;
@@ -75,15 +74,17 @@ impl Service {
         (site, deeds): (Site, &[Saved<Part>]),
         group: Bytes,
     ) -> Result<(), Status> {
-        let mut tasks = Vec::new();
         for deed in deeds {
-            let (own, part, name) = (under(store, deed), deed.value.clone(), group.clone());
-            let found = blocking(move || Host::outboxes(&own, &part, Some(&name))).await?;
-            let found = BTreeSet::from_iter(found).into_iter();
-            let disowns = |it: &Outbox| it.is_from(&group);
-            tasks.extend(found.map(|it| self.condemn_one(store, (site, deed), disowns(&it), it)));
+            let wanted = Wanted::Of(group.clone());
+            let mut outboxes = Outboxes::new(scanning(&under(store, deed)), &deed.value, wanted);
+            while let Some(page) = outboxes.next().await? {
+                let condemn =
+                    |it: Outbox| self.condemn_one(store, (site, deed), it.is_from(&group), it);
+                let tasks = Vec::from_iter(page.into_iter().map(condemn));
+                stream::iter(tasks).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+            }
         }
-        stream::iter(tasks).buffer_unordered(AT_ONCE).try_collect().await
+        Ok(())
     }
 
     async fn condemn_one(
@@ -124,6 +125,9 @@ impl Service {
     ) -> Result<Option<String>, Status> {
         let view = self.deeds.refresh(store, self.standing().partition).await?;
         let deeds = Vec::from_iter(view.survey.deeds().cloned());
+        for gone in departed(&view.survey) {
+            self.clear_strays(view.survey.site, gone, None).await?;
+        }
         self.release_in(store, (view.survey.site, &deeds), None).await
     }
 
@@ -135,29 +139,44 @@ impl Service {
         group: Option<Bytes>,
     ) -> Result<Option<String>, Status> {
         let period = self.metrics.backups.state.lock().map_or(Duration::ZERO, |it| it.period);
-        let (deadline, mut all) = (Instant::now() + PATIENCE.0 * period + PATIENCE.1, Vec::new());
-        // All are listed first, so that one backup of each receiver will do.
+        let deadline = Instant::now() + PATIENCE.0 * period + PATIENCE.1;
+        let wanted = group.map_or(Wanted::All, Wanted::Of);
+        let (mut secured, mut held_by, mut root) = (Vec::new(), None, None);
         for deed in deeds {
-            let (own, part, group) = (under(store, deed), deed.value.clone(), group.clone());
-            let find = blocking(move || {
-                let found = BTreeSet::from_iter(Host::outboxes(&own, &part, group.as_deref())?);
-                let letters = Letters::new(part.copy, |it| own.scan(it));
-                let kept = |it: Outbox| Some(letters.kept(&it).transpose()?.map(|kept| (it, kept)));
-                found.into_iter().filter_map(kept).collect::<Result<Vec<_>, _>>()
-            });
-            all.push(find.await?);
-        }
-        let (mut secured, mut held_by) = (Vec::new(), None);
-        for (deed, kept) in deeds.iter().zip(all) {
-            for batch in kept.chunks(BATCH) {
+            let (own, copy) = (under(store, deed), deed.value.copy);
+            let mut outboxes = Outboxes::new(scanning(&own), &deed.value, wanted.clone());
+            while let Some(page) = outboxes.next().await? {
+                // All are read at one root, so that one backup of each receiver will do. A full disk
+                // may allow no snapshot, and later records only take longer to be secured.
+                let root = match &root {
+                    None => root.insert(self.snapshot(&<_>::default()).await.ok()),
+                    Some(root) => root,
+                };
+                let (root, own) = (root.clone(), own.clone());
+                let find = blocking(move || {
+                    let kept = |outbox: Outbox| {
+                        // One may have been disowned since.
+                        let root = root.as_ref().filter(|_| outbox.disowned() != outbox);
+                        let then = root.and_then(|root| {
+                            Letters::new(copy, |it| root.scan(it)).release(&outbox).ok()
+                        });
+                        let kept = then.map_or_else(
+                            || Letters::new(copy, |it| own.scan(it)).release(&outbox),
+                            Ok,
+                        );
+                        Some(kept.transpose()?.map(|kept| (outbox, kept)))
+                    };
+                    page.into_iter().filter_map(kept).collect::<Result<Vec<_>, _>>()
+                });
+                let batch = find.await?;
                 let (mut commit, mut gone) = (Commit::new(), Gone::new());
-                for (outbox, kept) in batch {
-                    let at = (store, deed, outbox);
+                for (outbox, (kept, release)) in batch {
+                    let at = (store, deed, &outbox);
                     if let Some((to, seq)) =
-                        self.await_secured(at, kept, &mut secured, deadline).await?
+                        self.await_secured(at, &kept, &mut secured, deadline).await?
                     {
                         gone.entry(to).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
-                        commit.ops.extend(kept.release.clone());
+                        commit.ops.extend(release);
                     } else {
                         held_by = Some(format!(
                             "letters: those {outbox} are kept until every copy of partition {} and \
@@ -223,4 +242,14 @@ impl Service {
         let commit = commit.under(deed.value.key(), deed.version);
         self.pool().commit(site, commit, Carry::Nothing).await.map(drop).map_err(super::rpc::status)
     }
+}
+
+/// Each copy in `survey`, and the positions that it has dropped or never had.
+pub(super) fn departed(survey: &Survey) -> Vec<(Copy, Positions)> {
+    let mut copies = BTreeMap::new();
+    for Part { copy, positions, .. } in survey.parts.iter().map(|it| &it.value) {
+        let (_, gone) = copies.entry(copy.number).or_insert((*copy, Positions::all()));
+        *gone = gone.without(positions);
+    }
+    copies.into_values().collect()
 }

@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shardroot_groups::fleet::Carry;
-use shardroot_groups::{Courier, Host, Letters, Outbox, Pool, Position, Translator};
+use shardroot_groups::records::Part;
+use shardroot_groups::{
+    Courier, Filed, Finder, Letters, Outbox, Pool, Position, Positions, Translator, Wanted,
+};
 use shardroot_store::{Answer, Commit, CommitError, Group, Read, Scan};
 
 use crate::network::Network;
 use crate::partition::Partition;
 use crate::storm::Storm;
+use crate::tenant::Tenant;
 
 pub struct Mail {
     /// Rivals, each with its own knowledge of routes.
@@ -183,7 +187,26 @@ impl Storm {
     fn outboxes(&self) -> Vec<Outbox> {
         let mut all = Vec::new();
         for partition in &self.partitions {
-            let of_deed = |part| Host::outboxes(&partition.store, part, None).unwrap();
+            let of_deed = |part: &Part| {
+                let letters = Letters::new(part.copy, |it| partition.store.scan(it));
+                let found: Vec<_> = letters.outboxes(&part.positions).map(Result::unwrap).collect();
+                // The index has every outbox that has a key, and knows of each letter that waits.
+                let walk = |it: &Tenant| letters.outboxes_of(&it.group.name).unwrap();
+                let own = self.tenants.iter().filter(|it| part.positions.contains(it.position));
+                let all = Wanted::Filed(Filed::Waiting, Positions::all().hull());
+                let waiting =
+                    Finder::new(all, part.positions.clone()).next(&letters, 1 << 20).unwrap();
+                for outbox in own.flat_map(walk) {
+                    assert!(found.contains(&outbox), "the index lacks the letters {outbox}");
+                    let waits = letters.first_waiting(&outbox).unwrap().is_some();
+                    let is_listed = partition.survey().listed.contains(&part.copy.number);
+                    assert!(
+                        !is_listed || !waits || waiting.contains(&outbox),
+                        "those {outbox} wait unseen"
+                    );
+                }
+                found
+            };
             let survey = partition.survey();
             all.extend(survey.deeds().map(|it| &it.value).flat_map(of_deed));
         }

@@ -268,7 +268,9 @@ fn a_stub_goes_after_a_week_though_no_letter_follows() {
     let [old, _] = [1, 2].map(send);
     let ages = Ages::sample(|age| if age < Duration::from_secs(8 * 24 * 3600) { old } else { 0 });
     let letters = Letters::new(copy, |it| receiver.scan(it));
-    let next = || letters.next_old_stubs(&Positions::all(), &ages, &mut Bytes::new()).unwrap();
+    let next = || {
+        letters.next_old_stubs(&Positions::all(), &ages, (&mut Bytes::new(), &mut 1000)).unwrap()
+    };
     let stubs = Scan::prefix(copy.first_shard, copy.own_key(Position::of(b"b"), b"", b"n"));
     let count = || receiver.scan(stubs.clone()).unwrap().entries.len();
     assert_eq!(count(), 2);
