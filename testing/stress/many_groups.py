@@ -21,7 +21,7 @@ import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 from pools import Pool
@@ -37,7 +37,7 @@ parser.add_argument("--memory", type=int, default=512, help="each node's, in MiB
 ARGS = parser.parse_args()
 FIFTH, HOLDS, WAITING = ARGS.groups // 5, ARGS.groups // 1250, ARGS.groups // 50
 BOUND_MIB = ARGS.memory + 128
-WATCH_S = 10
+WATCH_S = 10 if ARGS.groups >= 1_000_000 else 3
 BEGAN, WAITS = time.monotonic(), TMP / "waits"
 rows: list[tuple[str, str, str, bool]] = []
 peaks: dict[int, int] = {}
@@ -57,7 +57,8 @@ class RoomyPool(Pool):
     def leader(self) -> int:
         def find() -> list[str]:
             found = parse(call("status", *self.at, "--partition", 0).stdout)
-            return [it["addr"] for s in found for it in s.get("nodes", []) if it["role"] == "leader"]
+            nodes = (node for it in found for node in it.get("nodes", []))
+            return [it["addr"] for it in nodes if it["role"] == "leader"]
 
         need(within(60, find), "partition 0 has no leader")
         return self.addrs.index(find()[0])
@@ -83,11 +84,14 @@ def position(name: str) -> str:
     return hashlib.sha256(name.encode()).hexdigest()[:12]
 
 
-def names_in(partition: int, stem: str) -> Iterator[str]:
+def names_in(partition: int, stem: str, count: int) -> list[str]:
     firsts = [it["positions"][:12] for it in RANGES]
-    for name in (f"{stem}{n}" for n in itertools.count()):
-        if RANGES[bisect.bisect(firsts, position(name)) - 1]["partition"] == partition:
-            yield name
+
+    def is_there(name: str) -> bool:
+        return RANGES[bisect.bisect(firsts, position(name)) - 1]["partition"] == partition
+
+    names = (f"{stem}{n}" for n in itertools.count())
+    return list(itertools.islice(filter(is_there, names), count))
 
 
 def apply(requests: Iterable[str]) -> None:
@@ -172,7 +176,7 @@ def erase(names: list[str]) -> float:
 
 
 def recovery(names: list[str], key: str) -> tuple[float, float]:
-    """How long `names` take to read, and a new letter of the first to arrive. Call it as they serve."""
+    """How long `names` take to read, and a new letter of the first to arrive."""
     reading = seconds(lambda: within(120, lambda: have(names, "m/1", "hi")))
 
     def write() -> None:
@@ -192,7 +196,8 @@ def await_partition() -> None:
     def serves() -> bool:
         return call("put", *pool.at, "--group", others[0], "serves", "yes").returncode == 0
 
-    say(f"partition 0 serves after {seconds(lambda: need(within(300, serves), 'it is down')):.1f} s")
+    took = seconds(lambda: need(within(300, serves), "partition 0 is down"))
+    say(f"partition 0 serves after {took:.1f} s")
 
 
 def move(part: Json) -> tuple[float, float]:
@@ -203,15 +208,15 @@ def move(part: Json) -> tuple[float, float]:
 
 pool = RoomyPool(partitions=2, replicas=3, shards=1024).form()
 RANGES = sorted(run("ranges", *pool.at), key=lambda it: it["positions"])
-users, others = (list(itertools.islice(names_in(0, stem), count)) for stem, count in (("u", ARGS.groups), ("other", 60)))
-receivers = list(itertools.islice(names_in(1, "r"), FIFTH))
+users, others = names_in(0, "u", ARGS.groups), names_in(0, "other", 60)
+receivers = names_in(1, "r", FIFTH)
 timed, senders, held = users[-FIFTH:], users[:FIFTH], users[FIFTH : FIFTH + HOLDS]
 sample = users[7 :: ARGS.groups // 2000] + held[::10]
 load = multiprocessing.get_context("fork").Process(target=light_load, args=(others,), daemon=True)
 load.start()
 
 # Each erased user has sent a letter and had one.
-few, many = (list(itertools.islice(names_in(0, stem), 5)) for stem in ("few", "many"))
+few, many = names_in(0, "few", 5), names_in(0, "many", 5)
 put(users[:1000] + few + many)
 send(few + many, many + few, "hello")
 await_letters(few + many, "hello")
@@ -253,8 +258,8 @@ send(users[2 * FIFTH :], receivers[:WAITING], "late")
 time.sleep(WATCH_S)
 row(f"A leader with {WAITING} letters for a dead partition", idle_cores(), 0.05, "cores")
 row(f"Others' p99 meanwhile, against {usual:.1f} ms", watch()[1] / usual, 2, "times")
-status = call("cluster", "status", *pool.at).stdout
-rows.append(("`cluster status` says that they wait", "", "", "letters to partition 1 wait" in status))
+says = "letters to partition 1 wait" in call("cluster", "status", *pool.at).stdout
+rows.append(("`cluster status` says that they wait", "yes" if says else "no", "", says))
 pool.start(*pool.nodes(1))
 say(f"they arrive in {seconds(lambda: await_letters(receivers[:WAITING], 'late')):.0f} s")
 
