@@ -191,6 +191,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [connections](network/connections.md) | One way to reach a node, with limits, lookups and a check of who answers |
 | [packets](network/packets.md) | The packets and wake-ups of a batch, and where a commit's time goes between machines |
 | [direct-calls](network/direct-calls.md) | The streams of commits and reads in frames of their own, and pings only while an answer is overdue |
+| [behind-a-proxy](network/behind-a-proxy.md) | Finding a silent node behind a proxy that answers pings |
 | [overload](network/overload.md) | Who refuses under overload, and telling it from a burst |
 | [shares](network/shares.md) | Keeping a flood outside the store, and counting for `top` |
 | [surroundings](network/surroundings.md) | A log that cannot be written, and callers that say nothing |

@@ -616,7 +616,7 @@ so a bug that touches two areas stands under only one.
 - [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 
-## Feeds and observers (85)
+## Feeds and observers (86)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -703,6 +703,7 @@ so a bug that touches two areas stands under only one.
 - [1898](1898-namesake-stops-a-commit-whose-since-shows-it-is-new.md) A namesake stops a commit whose `since` shows that it is new
 - [1964](1964-three-scripts-miss-their-faults.md) Three scripts of open bugs can miss their faults
 - [1968](1968-test-sets-up-within-half-a-second.md) A test gives its set-up half a second
+- [1976](1976-feed-behind-a-proxy-waits-for-ever-for-a-silent-node.md) Behind an HTTP/2 proxy, feeds, snapshots and dumps wait for ever for a silent node
 
 ## Moves and retirement (79)
 
@@ -1158,7 +1159,7 @@ so a bug that touches two areas stands under only one.
 - [1942](1942-overload-in-bursts-is-not-shed.md) An overload that came in bursts was not shed until the queue was full
 - [1951](1951-idle-stream-keeps-a-closed-stores-memory.md) An idle commit stream kept a closed store's memory and deleted files
 
-## The network (21)
+## The network (22)
 
 - [58](058-slow-links.md) Slow links carried each batch five times, or never
 - [70](070-connections-take-descriptors.md) Connections within their limit took the store's descriptors
@@ -1181,6 +1182,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 - [1952](1952-first-commit-on-a-forgotten-connection-stalls.md) A first commit on an idle connection that a firewall has forgotten takes 4 s
+- [1977](1977-stale-reads-behind-a-proxy-never-leave-a-silent-node.md) Behind an HTTP/2 proxy, a client with `max_stale` stays with a paused copy
 
 ## The store and its disk (133)
 

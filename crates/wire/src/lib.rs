@@ -42,8 +42,8 @@ pub use names::Names;
 pub use query_stream::{EncodedQuery, QueryBatch};
 pub use status::{commit_status, status_of, trailers};
 pub use target::{
-    BULK_PING_TIMEOUT, CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES,
-    PEER_STREAM_WINDOW, PING_AFTER, PING_TIMEOUT, STREAM_WINDOW, Target, pinging,
+    BULK_PING_TIMEOUT, CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, HEADER_LIST_BYTES,
+    PEER_FRAME_BYTES, PEER_STREAM_WINDOW, PING_AFTER, PING_TIMEOUT, STREAM_WINDOW, Target, pinging,
 };
 pub use task::{Task, edition_in, put_edition};
 pub use tls::{Grants, Right, Tls, TlsFiles, Trusted, hosts_of};

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::dial::Inquiries;
+
 /// How long a lookup may take before the last answer is used.
 const GRACE: Duration = Duration::from_millis(250);
 /// The same with no last answer. The system gives up sooner, unless it hangs.
@@ -35,6 +37,8 @@ pub struct Names {
     known: Arc<Mutex<HashMap<String, watch::Sender<Name>>>>,
     resolve: Arc<Resolver>,
     refreshes: Arc<Semaphore>,
+    /// Shared by the lines that share the lookups.
+    pub(crate) inquiries: Arc<Inquiries>,
 }
 
 #[derive(Default)]
@@ -61,7 +65,12 @@ impl Names {
         resolve: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static,
     ) -> Self {
         let refreshes = Arc::new(Semaphore::new(REFRESHES));
-        Self { known: Arc::default(), resolve: Arc::new(resolve), refreshes }
+        Self {
+            known: Arc::default(),
+            resolve: Arc::new(resolve),
+            refreshes,
+            inquiries: Arc::default(),
+        }
     }
 
     /// The addresses of `addr`, of which there is at least one. It is slow only for a name that was

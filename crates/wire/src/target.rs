@@ -23,6 +23,8 @@ pub const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
 pub const FRAME_BYTES: u32 = 256 << 10;
 /// The same between nodes. Only a whole frame shows that a slow link is moving.
 pub const PEER_FRAME_BYTES: u32 = 16 << 10;
+/// The most that a node takes in a call's headers.
+pub const HEADER_LIST_BYTES: u32 = 16 << 10;
 
 /// How long a node has to accept a connection, once its name has been looked up. The handshake of TLS
 /// gets as long as a ping.

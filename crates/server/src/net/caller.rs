@@ -9,7 +9,8 @@ use std::time::Duration;
 use hyper::HeaderMap;
 use shardroot_wire::direct::Windows;
 use shardroot_wire::{
-    CONNECTION_WINDOW, FRAME_BYTES, Grants, PEER_FRAME_BYTES, STREAM_WINDOW, trailers,
+    CONNECTION_WINDOW, FRAME_BYTES, Grants, HEADER_LIST_BYTES, PEER_FRAME_BYTES, STREAM_WINDOW,
+    trailers,
 };
 use tonic::Status;
 use tonic::metadata::MetadataValue;
@@ -34,7 +35,6 @@ const SHARED_WINDOW: RangeInclusive<usize> = 4 << 20..=128 << 20;
 const SMALLEST_WINDOW: usize = 64 << 10;
 /// Where the streams are direct, the gRPC calls beside them get one part in this many of a window.
 const BESIDE_DIRECT: usize = 16;
-const HEADER_BYTES: u32 = 16 << 10;
 /// How long a connection beyond the limit has to show that it is a peer's.
 const GRACE: Duration = Duration::from_millis(250);
 
@@ -153,6 +153,7 @@ impl Caller {
         if greeting.asks_for_direct_calls() {
             given = windows(given.all as usize / BESIDE_DIRECT);
         }
+        // By how these are related, a client tells a node from a proxy: `wire/src/dial/signs.rs`.
         let mut settings = h2::server::Builder::new();
         settings
             .max_concurrent_streams((SHARED_CALLS / among).clamp(FEWEST_CALLS, MAX_CALLS) as u32)
@@ -163,7 +164,7 @@ impl Caller {
             .initial_connection_window_size(given.all)
             .initial_window_size(given.call)
             .max_frame_size(if is_peer { PEER_FRAME_BYTES } else { FRAME_BYTES.min(given.all / 4) })
-            .max_header_list_size(HEADER_BYTES);
+            .max_header_list_size(HEADER_LIST_BYTES);
         settings
     }
 }

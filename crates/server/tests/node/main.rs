@@ -16,6 +16,7 @@ mod load;
 mod monitor;
 mod order;
 mod overload;
+mod proxied;
 mod proxy;
 mod purge;
 mod reruns;

@@ -44,6 +44,7 @@ struct Tap {
     /// It runs before any bytes go to a client.
     hook: Mutex<Option<Box<dyn Fn() + Send>>>,
     carried: AtomicU64,
+    accepted: AtomicU64,
     hides_direct: AtomicBool,
 }
 
@@ -57,6 +58,7 @@ impl Proxy {
         let (target, tap) = (proxy.target.clone(), proxy.tap.clone());
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
+                tap.accepted.fetch_add(1, SeqCst);
                 let Some(target) = *target.lock() else { continue };
                 let (flow, cuts) = (flow.subscribe(), cuts.subscribe());
                 tokio::spawn(relay(client, target, flow, cuts, tap.clone()));
@@ -99,6 +101,11 @@ impl Proxy {
     /// The bytes that have passed, either way.
     pub fn carried(&self) -> u64 {
         self.tap.carried.load(SeqCst)
+    }
+
+    /// How many connections have come.
+    pub fn accepted(&self) -> u64 {
+        self.tap.accepted.load(SeqCst)
     }
 
     /// As if the node had died.

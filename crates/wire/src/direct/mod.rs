@@ -33,7 +33,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use self::calls::Call;
 pub use self::calls::{Incoming, Opened, Outgoing, Received};
 pub use self::frames::SETTING;
-pub(crate) use self::frames::{encode_head, parse_headers};
+pub(crate) use self::frames::{Cursor, HELLO, Piece, encode_head, parse_headers};
 pub use self::http2::Http2;
 pub(crate) use self::http2::Rest;
 pub use self::pieces::{Pieces, SMALL_FRAME};
@@ -137,6 +137,11 @@ impl Connection {
     pub fn is_settled(&self) -> bool {
         let state = self.0.lock();
         state.is_usable() && state.reader.has_begun
+    }
+
+    /// Whether a client waits for any answer.
+    pub(crate) fn is_due(&self) -> bool {
+        self.0.lock().is_due()
     }
 
     /// Whether anything has come since this was last asked.

@@ -1,12 +1,16 @@
 //! Connections from a client to a node.
 
+mod proxied;
+mod signs;
+
 use std::convert::identity;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -18,6 +22,8 @@ use tonic::codegen::StdError;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
+pub(crate) use self::proxied::Inquiries;
+use self::proxied::{Received, Vigil, Watched};
 use crate::direct::Connection;
 use crate::target::{
     BULK_PING_TIMEOUT, CONNECT_TIMEOUT, PING_AFTER, PING_TIMEOUT, Target, pinging,
@@ -29,7 +35,7 @@ use crate::{Names, Tls};
 pub struct Line {
     /// The channel.
     pub channel: Channel,
-    received: Arc<AtomicU64>,
+    received: Arc<Received>,
     /// The channel's latest connection, if it can have direct calls. The line's clones share this.
     connection: Arc<Latest>,
     /// With the certificate that was in use when it was dialled.
@@ -39,13 +45,13 @@ pub struct Line {
 #[derive(Default)]
 struct Latest(Arc<Mutex<Option<Connection>>>);
 
-/// How a line finds out that its node has gone.
+/// How a line finds out that its node has gone. Behind a proxy, the node has as long to answer a [`Vigil`].
 #[derive(Clone)]
 enum Care {
     /// It has no time limits.
     None,
     /// HTTP/2's library pings while any call is open.
-    Pings,
+    Pings(Duration),
     /// A [`Connection`] pings while an answer is overdue, with this patience. It ends at any cut.
     Direct(Duration, Option<CancellationToken>),
 }
@@ -85,7 +91,7 @@ impl Line {
         let adjust = |it: Endpoint| {
             it.initial_stream_window_size(window).initial_connection_window_size(all)
         };
-        Self::with(addr, tls, names, Care::Pings, adjust)
+        Self::with(addr, tls, names, Care::Pings(PING_TIMEOUT), adjust)
     }
 
     /// One for an upload, behind which a ping may wait for `patience`. Dropping the guard closes its
@@ -116,14 +122,15 @@ impl Line {
                 .keep_alive_timeout(BULK_PING_TIMEOUT)
                 .executor(Tasks(cut.clone()))
         };
-        let line = Self::with(addr, tls, names, Care::Pings, adjust)?;
+        let patience = patience.max(PING_AFTER + PING_TIMEOUT);
+        let line = Self::with(addr, tls, names, Care::Pings(patience - PING_AFTER), adjust)?;
         let received = Arc::downgrade(&line.received);
         tokio::spawn(async move {
             // It counts its own pauses, since the node is not to blame while this side stands still.
             let (mut last, mut silence) = (0, Duration::ZERO);
-            while silence < patience.max(PING_AFTER + PING_TIMEOUT) {
+            while silence < patience {
                 sleep(PING_AFTER).await;
-                let Some(now) = received.upgrade().map(|it| it.load(Relaxed)) else { return };
+                let Some(now) = received.upgrade().map(|it| it.bytes.load(Relaxed)) else { return };
                 silence = if now == last { silence + PING_AFTER } else { Duration::ZERO };
                 last = now;
             }
@@ -132,9 +139,9 @@ impl Line {
         Ok(line)
     }
 
-    /// How many bytes its connections have received.
+    /// How many bytes have come from the node. Those that a proxy makes by itself do not count.
     pub fn received(&self) -> u64 {
-        self.received.load(Relaxed)
+        self.received.nodes.load(Relaxed)
     }
 
     /// Whether it has a clone. A call that has only its channel does not count.
@@ -158,18 +165,22 @@ impl Line {
         care: Care,
         adjust: impl FnOnce(Endpoint) -> Endpoint,
     ) -> io::Result<Self> {
-        let (target, received) =
-            (Target::parse(Names::name_in(addr))?, Arc::<AtomicU64>::default());
+        let (target, received) = (Target::parse(Names::name_in(addr))?, Arc::<Received>::default());
         let endpoint = adjust(match care {
-            Care::Pings => pinging(target.endpoint(), PING_TIMEOUT),
+            Care::Pings(_) => pinging(target.endpoint(), PING_TIMEOUT),
             Care::None | Care::Direct(..) => target.endpoint(),
         });
-        let limit = (!matches!(care, Care::None)).then_some(CONNECT_TIMEOUT);
+        let patience = match care {
+            Care::None => None,
+            Care::Pings(patience) | Care::Direct(patience, _) => Some(patience),
+        };
+        let limit = patience.map(|_| CONNECT_TIMEOUT);
         // Its limit is shared among a name's addresses. The endpoint's own would cover the lookup
         // too, so that a slow name server would fail every attempt.
         let (names, addr) = (names.clone(), Arc::<str>::from(addr));
+        let looked_up = (names.clone(), addr.clone());
         let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(move |_| {
-            let (names, addr) = (names.clone(), addr.clone());
+            let (names, addr) = looked_up.clone();
             async move { names.look_up(&addr).await.map(Vec::into_iter) }
         }));
         tcp.set_nodelay(true);
@@ -182,16 +193,25 @@ impl Line {
         let channel = endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
             let (tcp, tls, target, counter) =
                 (tcp.clone(), tls.clone(), target.clone(), counter.clone());
-            let (care, latest) = (care.clone(), latest.clone());
+            let (care, latest, names, addr) =
+                (care.clone(), latest.clone(), names.clone(), addr.clone());
             async move {
-                let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Relaxed);
+                let received = counter.clone();
+                let count = move |bytes: &[u8]| counter.note(bytes);
                 let socket = InspectReader::new(tcp.oneshot(uri).await?.into_inner(), count);
                 let limit = limit.map_or(Duration::MAX, |_| PING_TIMEOUT);
                 let socket = target.secure(socket, tls.as_ref(), limit).await?;
+                let watched = Arc::<OnceLock<_>>::default();
+                let vigil = patience.map(|patience| {
+                    let (received, connection) = (received.clone(), watched.clone());
+                    Vigil { addr, tls, names, received, patience, connection }.keep().boxed()
+                });
+                let socket = Watched::new(socket, received, vigil);
                 let Care::Direct(patience, cut) = care else {
                     return Ok::<_, StdError>(TokioIo::new(Either::Left(socket)));
                 };
                 let (connection, http2) = Connection::to_node(socket, patience);
+                watched.get_or_init(|| connection.clone());
                 match cut {
                     Some(cut) => {
                         drop(tokio::spawn(cut.run_until_cancelled_owned(connection.drive(drop))))
@@ -209,5 +229,5 @@ impl Line {
 /// A channel to `addr`, which is `HOST:PORT`. It connects on first use and after each failure, and
 /// fails its calls once the node has been silent for four seconds. Call this within a runtime.
 pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    Ok(Line::with(addr, tls, &Names::default(), Care::Pings, identity)?.channel)
+    Ok(Line::with(addr, tls, &Names::default(), Care::Pings(PING_TIMEOUT), identity)?.channel)
 }
