@@ -1,6 +1,6 @@
 # 1258. Not a regression (the rest of 1200): a move of 6 MB neither ends nor is cancelled in 150 s
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of moves and recoveries
 
 **Promise.** P118. 1200: "A move now ends". It admits that one "can still take long". I did not show that this one never ends.
@@ -11,10 +11,15 @@ Found by: the tester of the fixes of moves and recoveries
 Overwriting ten keys at that rate, my first control, fails too, 2 of 2. In a sampled run of that, the target had about all the data after 20 s.
 `tables.py 5012 70 PORT pool`, which 1200 names, was still in its first move when I ended it at 155 to 200 s, 3 of 4. In one, the target had 240 MB.
 
-**Cause.** Not established. By reading: under 4 MiB a page nothing cancels, and each pass must cross all new keys. With overwrites, `Mover::seal` may circle: its rounds are not light, and never reach `put_off_seal` unless `is_futile`.
+**Cause.** Two, found by tracing the stages and then the rounds.
 
-**Tried.** A pass read eight times the callers' growth further in each page, where it reads twice, up to the same 8 MiB. The script still had no end in 150 s, in one run on an overloaded machine, so that was undone. The stage that it was in was not traced.
+1. The rounds before the seal went in a circle. The mover seals once a round is neither smaller nor quicker than the last. Here they had 10 pages in 0.93 s and 7 pages in 1.22 s by turns: a long round left more for the next, and a larger commit happened to take one sync fewer. Each gained in one measure, for ever.
+2. A pass took one page of 256 KiB for each commit at the target, whatever the rate allowed. What callers added meanwhile then had to be crossed by both passes.
 
-Known issue: a move to a target with syncs of 300 ms can go on for minutes under steady writes. The range is served meanwhile. Slow the callers, or use `--cancel`.
+**Fix.** After four rounds that did not gain in both measures, the next such counts as futile, so the move is sealed or cancelled. And where an empty commit takes over 128 ms, pages are up to eight times as large. A target that is slow by the byte keeps small ones.
 
-Expected to fail: stuck/move-under-steady-writes-goes-on-for-minutes
+**Wrong guesses.** Reading further in each page did not help. Larger pages alone brought the move to its rounds in 14 s, and it still had no end in 150 s.
+
+**Test.** `rounds_that_are_longer_and_shorter_in_turn_end_in_a_seal` and `slow_syncs_do_not_keep_a_small_group_moving_for_minutes` in `testing/groups-sim`. `stuck/move-under-steady-writes-goes-on-for-minutes` now ends in 24 s.
+
+**Cost.** One empty commit in a move to a slow target.

@@ -1,14 +1,14 @@
 # 1929. A dump of a full node can lose its snapshot
 
-Status: open
+Status: fixed
 Found by: CI
 
 **How it showed.** The script of bug 1188 failed in CI: just after a full lone node's restart, `dump --addr` ended with "this snapshot is gone". It did so in 1 of 15 runs on 0.6.0, and in 0 of 15 more on this release.
 
-**Cause.** By reading, a full node keeps no manifest for a reader's pin, even its own, and its first checkpoint after the restart came during the dump.
+**Cause.** A full node let pins hold nothing at all, so any checkpoint ended them. Traced on that script's node, with a delete during a slow dump, the pin held one manifest of 2 KB.
 
-**Fix.** None was tried. The room that such a pin holds is what a full disk needs for deletes. The dump fails, and says to start again.
+**Fix.** On a full disk pins may hold a quarter of the reserve, and no more than half of the room that retention has left. So they still end before any delete is refused for their sake, and as soon as a merge would free real room.
 
-**Test.** `stuck/full-lone-node-erases-nothing-after-a-restart once` is the script as it was, and shows this now and then. Without `once` it starts again after that one error, for up to 15 s, and still guards bug 1188. One more try was not enough: on a crowded machine, 2 of 30 runs lost the second snapshot too.
+**Test.** `a_full_disk_ends_a_readers_pin_only_once_that_holds_room` in `testing/sim`. The script of bug 1188 no longer tries again.
 
-**Cost.** None.
+**Cost.** While a reader runs, a full disk may have a few megabytes less. A dump that overlaps a large flush or merge of a full node still loses its snapshot, since that room is needed.

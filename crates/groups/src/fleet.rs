@@ -146,6 +146,8 @@ pub enum Ask {
     Clock(Copy),
     /// Several commits, which are queued in this order and judged one by one.
     Commits(Vec<(Vec<Condition>, Vec<Op>)>),
+    /// The last commit that is in any scheduled backup. Its reply is that of `Secured`.
+    BackedUp,
 }
 
 impl Ask {

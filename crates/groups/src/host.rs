@@ -46,6 +46,10 @@ impl Host {
             Ask::Changes { after, copy, positions } => {
                 match self.changes(store, after, copy, &positions) {
                     Err(Error::TooOld { .. }) => return Err(Fault::Refused(TOO_FAR_BEHIND.into())),
+                    Err(damage @ Error::Damaged { .. }) => {
+                        store.report_damage(&damage);
+                        return Err(Fault::Refused(format!("in its source's history, {damage}")));
+                    }
                     changes => changes?,
                 }
             }
@@ -61,6 +65,7 @@ impl Host {
                 shards: store.shards(),
             }),
             Ask::Secured(linger) => Reply::Secured(store.seq_older_than(linger)),
+            Ask::BackedUp => Reply::Secured(store.head().seq),
             Ask::Digest { copy, span, budget } => Reply::Digest(digest(store, copy, span, budget)?),
             Ask::Strained => Reply::Strained(false),
             Ask::Listings(positions) => {

@@ -31,6 +31,10 @@ use crate::{Fault, Fleet, Pool, Positions, Result, post, timers};
 /// wait behind it.
 const PAGE_BYTES: [u64; 2] = [4 << 10, 256 << 10];
 const PAGES_A_SECOND: u64 = 64;
+/// A pass takes one page for each commit at the target, and must later cross all that callers add meanwhile.
+/// So where even an empty commit takes some multiple of this, a page is that many times as large.
+const SLOW_COMMIT: Duration = Duration::from_millis(64);
+const MOST_STRETCH: usize = 8;
 /// A commit has all the changes that wait, up to this. Callers share their syncs, so a mover that took one
 /// for each page could not keep up with a load that its target can bear.
 const COMMIT_BYTES: usize = 4 << 20;
@@ -41,6 +45,9 @@ const CLOSE: Duration = Duration::from_millis(20);
 /// Or once so many rounds in a row were light, since the way there is then just slow. Or once a heavy
 /// round has gained nothing on the last, since only the seal can then stop the callers.
 const LIGHT_ROUNDS: u32 = 10;
+/// Rounds may also gain in size and in time by turns, for ever. So after this many that were not both smaller
+/// and quicker than the last, one more such counts as having gained nothing.
+const MIXED_ROUNDS: u32 = 4;
 /// The most pages that a light round saves.
 const LIGHT_PAGES: u64 = 2;
 /// Callers wait for the changes that are left, so in each case those must be [`BEARABLE`]. Nor may they fill
@@ -77,6 +84,8 @@ struct Mover<'a, F> {
     pages: u64,
     chase: Chase,
     saved_at: Duration,
+    /// The time that its quickest commit took, and whether it has made an empty one to learn that.
+    quickest: (Option<Duration>, bool),
     /// Whether the new copy is [indexed](index), and the flags that this mover has drafted.
     is_indexed: bool,
     flagged: BTreeSet<(ShardId, Class)>,
@@ -111,9 +120,9 @@ impl<F: Fleet> Pool<F> {
         pass: Pass,
         followed: Seq,
         after: Seq,
-        growth: usize,
+        (size, growth): (usize, usize),
     ) -> Result<Option<Sheet>> {
-        let (Move { source, from, positions, pace, .. }, is_copying) =
+        let (Move { source, from, positions, .. }, is_copying) =
             (booked, matches!(pass, Pass::Copy(_)));
         let (Pass::Copy(Place { shard, key }) | Pass::Check(Place { shard, key })) = pass else {
             return Ok(None);
@@ -123,13 +132,13 @@ impl<F: Fleet> Pool<F> {
         let span = spans.next().expect("a cursor lies before the end of its span");
         let span = Scan { start: span.start.clone().max(key), ..span };
         let (found, root, cursor) = if is_copying {
-            let reads = vec![Read::Scan(sized(span, page_bytes(*pace) + growth))];
+            let reads = vec![Read::Scan(sized(span, size + growth))];
             let (_, mut reads) = self.read(source.partition, Some(source.origin), reads).await?;
             let page = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
-            let page = unfollowed(page, followed, page_bytes(*pace));
+            let page = unfollowed(page, followed, size);
             (Found::Entries(page.entries), reads.head.seq, page.cursor)
         } else {
-            let budget = Some(page_bytes(*pace) * CHECK_SPEED / 2 + growth);
+            let budget = Some((size * CHECK_SPEED / 2).min(COMMIT_BYTES) + growth);
             let ask = Ask::Digest { copy: *from, span: span.clone(), budget };
             let Digest { root, sum, bytes, cursor } =
                 reply!(self.ask(*source, ask).await?, Reply::Digest(it) => it);
@@ -201,6 +210,7 @@ impl<F: Fleet> Pool<F> {
             pages,
             chase,
             saved_at: self.0.now(),
+            quickest: (None, false),
             is_indexed: target.indexed.contains(&part.value.copy.number),
             flagged: BTreeSet::new(),
             is_listed: target.listed.contains(&part.value.copy.number),
@@ -319,7 +329,8 @@ impl<F: Fleet> Mover<'_, F> {
         let (pool, booked) = (self.pool, self.booked);
         let (mut due, mut next_look) = (pool.0.now(), pool.0.now() + LOOK_EVERY);
         let (pass, followed) = (self.progress.value.pass.clone(), self.fetched);
-        let mut ahead = pool.sheet(booked, pass, followed, self.fetched, 0).await?;
+        let mut size = page_bytes(booked.pace);
+        let mut ahead = pool.sheet(booked, pass, followed, self.fetched, (size, 0)).await?;
         while let Some(Sheet { found, root, changes, next }) = ahead {
             self.queue(changes);
             self.chase.begin_round(pool.0.now());
@@ -327,7 +338,7 @@ impl<F: Fleet> Mover<'_, F> {
             let growth = std::mem::take(&mut self.growth);
             // So it gains on appends as fast as they come.
             let further = 2 * growth.min(MOST_GROWTH);
-            let reading = pool.sheet(booked, next.clone(), followed, self.fetched, further);
+            let reading = pool.sheet(booked, next.clone(), followed, self.fetched, (size, further));
             let looking =
                 OptionFuture::from((pool.0.now() >= next_look).then(|| pool.is_strained(booked)));
             let (done, read, is_strained) = join3(self.page(found, next), reading, looking).await;
@@ -339,9 +350,21 @@ impl<F: Fleet> Mover<'_, F> {
                 Some(false) => next_look = pool.0.now() + LOOK_EVERY,
                 None => {}
             }
+            size = page_bytes(booked.pace) * self.stretch().await?;
             pool.0.sleep(due.saturating_sub(pool.0.now())).await;
         }
         Ok(())
+    }
+
+    /// See [`SLOW_COMMIT`]. A target whose time goes with a commit's size gets no larger pages.
+    async fn stretch(&mut self) -> Result<usize> {
+        let times = |(took, _): (Option<Duration>, _)| {
+            (took.unwrap_or_default().div_duration_f64(SLOW_COMMIT) as usize).clamp(1, MOST_STRETCH)
+        };
+        if times(self.quickest) > 1 && !std::mem::replace(&mut self.quickest.1, true) {
+            self.save(Carry::Nothing).await?;
+        }
+        Ok(times(self.quickest))
     }
 
     /// Gives the bytes that count toward the rate.
@@ -402,7 +425,7 @@ impl<F: Fleet> Mover<'_, F> {
     /// Follows the source until little is left, and then has it stop serving. It also gives the
     /// source's holds, and the time of that, unless an earlier mover did it.
     async fn seal(&mut self) -> Result<(Saved<Part>, LegalHolds, Option<Duration>)> {
-        let (mut light_rounds, mut last) = (0, (u64::MAX, Duration::MAX));
+        let (mut light_rounds, mut mixed_rounds, mut last) = (0, 0, (u64::MAX, Duration::MAX));
         loop {
             self.chase.begin_round(self.pool.0.now());
             let (pages, source) = (self.pages, self.source().await?);
@@ -414,7 +437,10 @@ impl<F: Fleet> Mover<'_, F> {
             self.save(carry).await?;
             let (saved, took) = (self.pages - pages, self.chase.end_round(self.pool.0.now()));
             light_rounds = if saved <= LIGHT_PAGES { light_rounds + 1 } else { 0 };
-            let is_futile = light_rounds == 0 && saved >= last.0 && took >= last.1;
+            let gains = [saved < last.0, took < last.1];
+            let is_mixed = light_rounds == 0 && gains.contains(&false);
+            mixed_rounds += u32::from(is_mixed);
+            let is_futile = is_mixed && (gains == [false; 2] || mixed_rounds > MIXED_ROUNDS);
             last = (saved, took);
             if took > CLOSE && light_rounds < LIGHT_ROUNDS && !is_futile {
                 continue;
@@ -558,8 +584,10 @@ impl<F: Fleet> Mover<'_, F> {
     async fn save(&mut self, carry: Carry) -> Result<()> {
         self.pages += (self.draft_bytes as u64).div_ceil(PAGE_BYTES[1]).max(1);
         let commit = self.commit(&Stage::Copying(self.progress.value.clone()));
+        let began = self.pool.0.now();
         self.progress.version = self.pool.step(self.target, commit, carry).await?;
         self.saved_at = self.pool.0.now();
+        self.quickest.0 = self.quickest.0.into_iter().chain([self.saved_at - began]).min();
         Ok(())
     }
 

@@ -22,6 +22,8 @@ pub struct Fetcher {
     /// A time before its last request on this connection was answered. It asks again only once it has
     /// that answer, so its store was closed after this, however long a request is delayed.
     pub answered: Duration,
+    /// The index of its image's last record.
+    pub index: u64,
 }
 
 /// Answers [`Input::Fetching`](crate::Input::Fetching).
@@ -32,6 +34,9 @@ pub(crate) fn admit(node: &mut Node, fetcher: &Fetcher, has_leader: bool) -> Res
         peer.fetched = Some(node.now);
         let has_no_later_term = (1..=node.raft.term).contains(&fetcher.term);
         peer.closed = peer.closed.max(has_no_later_term.then_some(fetcher.answered));
+    }
+    if node.leads() {
+        node.log().keep_for_follower(id, fetcher.index);
     }
     if has_leader && !node.leads() && node.is_lease_ending() {
         return Err(Refusal::Unavailable("its leader's lease needs this node's requests".into()));

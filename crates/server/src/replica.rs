@@ -140,6 +140,9 @@ pub trait Replica: Send + Sync + 'static {
     /// Takes which of its groups' letters have waited for long and why, if any have, to tell operators.
     fn note_waiting_letters(&self, _why: Option<String>) {}
 
+    /// Takes why some of a leader's own work waits, or that it no longer does, to tell operators. Say so
+    /// again at each try.
+    fn note_wait(&self, _what: &'static str, _why: Option<String>) {}
     /// Its connections to other nodes, if it makes calls of its own. The node's service shares them.
     fn peers(&self) -> Option<Peers> {
         None

@@ -26,7 +26,7 @@ pool = Pool("--backup-to", backups, "--backup-every", "1s", partitions=1).form()
 pool.addrs += free_addrs(1)
 pool.dirs.append(TMP / "plain")
 pool.start(4)
-run("cluster", "add-partition", f"z0={pool.addrs[4]}", *pool.at)
+run("cluster", "add-partition", "--plain", f"z0={pool.addrs[4]}", *pool.at)
 keys = [(*pool.at, "--group", "g", "k"), (*pool.at, "--partition", 1, "--shard", 0, "k")]
 for value in ("old", "new"):
     early = datetime.now(UTC).isoformat()

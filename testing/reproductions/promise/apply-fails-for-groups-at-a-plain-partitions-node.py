@@ -13,7 +13,7 @@ from rig import TMP, await_listening, call, free_addrs, lines, run, spawn, verdi
 pool, (plain,) = Pool(partitions=1).form(), free_addrs(1)
 spawn("serve", "--cluster", pool.name, "--dir", TMP / "plain", "--listen", plain)
 await_listening(plain)
-run("cluster", "add-partition", f"z={plain}", *pool.at, "--shards", 8)
+run("cluster", "add-partition", "--plain", f"z={plain}", *pool.at, "--shards", 8)
 at = pool.at if "control" in sys.argv else ("--addr", plain)
 run("put", *at, "--group", "acme", "k", "v")
 done = call("apply", *at, stdin=lines([{"group": "acme", "get": {"key": "k"}}]))

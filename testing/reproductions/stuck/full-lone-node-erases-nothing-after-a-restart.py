@@ -3,9 +3,6 @@
 A group that has nothing to do with letters fills a lone node's disk. A letter to another group then
 waits for room. The node is restarted. The first group must still be dumped and erased. With
 `control` there is no restart.
-
-A full disk may end a dump's snapshot, which is bug 1929. That dump starts again, as it is told to,
-for up to 15 s, unless the script has `once`.
 """
 
 from isolation import isolate
@@ -53,16 +50,7 @@ fill()
 letter = {"group": receiver, "ops": put(50_000)}
 run("apply", *pool.at, stdin=lines([{"group": sender, "ops": put(1), "send": [letter]}] * 100))
 restart()
-dumps = []
-
-
-def keeps_its_snapshot():
-    dumps.append(call("dump", *bulk, "--timeout", "15s"))
-    return "this snapshot is gone" not in dumps[-1].stderr
-
-
-within(15, lambda: keeps_its_snapshot() or "once" in sys.argv)
-done = [dumps[-1], call("erase", *bulk, "--timeout", "15s")]
+done = [call(it, *bulk, "--timeout", "15s") for it in ("dump", "erase")]
 verdict(
     not any(it.returncode for it in done),
     f"dump and erase exit {[it.returncode for it in done]}: {done[1].stderr} {done[0].stderr}",

@@ -45,7 +45,7 @@ system("ip", "link", "set", "lo", "up")
 pool, children = Pool(partitions=1).form(), {}
 # With the wrong --shards they cannot join, so the growth is sure to be under way when they die.
 other, new = blanks("xyz"), blanks("xy", "--shards", 3)
-run("cluster", "add-partition", *pool.at, *zoned(other))
+run("cluster", "add-partition", "--plain", *pool.at, *zoned(other))
 begun = call("cluster", "add-replicas", *pool.at, *zoned(new), "--timeout", "3s")
 need("the growth goes on" in begun.stderr, f"no growth is under way: {begun.stderr}")
 run("cluster", "spare", "add", *pool.at, *zoned(blanks("xyz")))

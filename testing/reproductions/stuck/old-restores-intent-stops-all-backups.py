@@ -47,7 +47,7 @@ need(within(30, lambda: not call(*status, "--check").returncode, 0.5), "it is no
 
 (new,) = free_addrs(1)
 node = spawn("serve", "--cluster", pool.name, "--dir", TMP / "new", "--listen", new)
-addition = spawn("cluster", "add-partition", f"z0={new}", *pool.at)
+addition = spawn("cluster", "add-partition", "--plain", f"z0={new}", *pool.at)
 need(within(20, is_planned, 0.001), "no partition is planned")
 kill(node)
 kill(addition)

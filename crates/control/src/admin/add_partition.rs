@@ -17,6 +17,8 @@ pub struct Addition {
     pub shards: Option<u32>,
     pub recreate: Option<u32>,
     pub groups: bool,
+    /// It is meant to hold no groups, though all other partitions do.
+    pub plain: bool,
     pub overrides: Overrides,
     pub noting: Noting,
     pub off: Off,
@@ -32,6 +34,7 @@ pub async fn add(
 ) -> Result<Placement> {
     let add = async |judges: &Judges| add_before(judges, fleet, map.clone(), args).await;
     zones::check_joining(&map, &[&args.nodes[..], &standbys].concat())?;
+    regions::check_standbys(&map, [&args.nodes, &standbys], args.recreate)?;
     if args.groups {
         pool::check_catalogue(&map)?;
     }
@@ -112,6 +115,14 @@ async fn add_before(
         are_pooled: args.groups,
     };
     shards.check(&nodes)?;
+    let stores = || seats.iter().filter_map(|seat| seat.store);
+    let is_pool = stores().next().is_some() && stores().all(seeding::is_pooled);
+    let is_blank = founder.seat.is_none() && founder.seed.is_none();
+    ensure!(
+        args.groups || args.plain || !is_pool || !is_blank || recreated,
+        "nothing was changed: every partition of this cluster holds groups, so add --groups. For one \
+         that holds none, and that can never be retired, add --plain"
+    );
 
     if let Some(lost) = map::placement(&map, number).filter(|it| it.generation < plan.generation) {
         args.off.check(fleet, &lost.hosts).await?;

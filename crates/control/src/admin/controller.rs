@@ -118,5 +118,11 @@ pub fn lines(view: &Overview) -> Vec<String> {
     let retiring = view.retiring.iter();
     let retiring = retiring
         .map(|it| format!("retiring partition {}: {} ranges left", it.partition, it.ranges));
-    [summary].into_iter().chain(spares).chain(retiring).chain(moves).collect()
+    [summary]
+        .into_iter()
+        .chain(spares)
+        .chain(retiring)
+        .chain(moves)
+        .chain(view.waits.clone())
+        .collect()
 }

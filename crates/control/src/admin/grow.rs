@@ -178,6 +178,7 @@ async fn add(
         shards: args.shards,
         recreate: None,
         groups: true,
+        plain: false,
         overrides: <_>::default(),
         noting: <_>::default(),
         off: <_>::default(),

@@ -53,8 +53,9 @@ pub async fn retire(
             progressed.elapsed() < patience.timeout.0,
             "no range is leaving partition {partition}, and that goes on when it can. It needs another \
              with all its nodes, room, a free shard and the speed to keep up with callers, and a \
-             damaged range cannot leave{}: see `cluster status`, or add --cancel",
-            silent_copies(&view)
+             damaged range cannot leave{}{}: see `cluster status`, or add --cancel",
+            silent_copies(&view),
+            String::from_iter(view.waits.iter().map(|it| format!(". For now, {it}")))
         );
         fleet.sleep(POLL).await;
         view = controller.overview(false).await?;

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use shardroot_types::Level;
 
 pub use balance::Balancer;
 pub use machines::{Machines, Member, Node, Probed};
@@ -75,6 +76,8 @@ pub struct Overview {
     pub unowned: Positions,
     /// The highest load and the highest size, each over the mean.
     pub peaks: [f64; 2],
+    /// What holds back a move or a retirement, in words for an operator.
+    pub waits: Vec<String>,
     /// What it began, or why it could not.
     pub actions: Vec<(String, Result<()>)>,
     /// How long to wait for the next round.
@@ -115,6 +118,8 @@ impl Controller {
         if !view.is_braked && is_whole {
             if !pool.0.is_mixed() {
                 self.balance(pool, &stores, &mut view).await;
+            } else if !view.retiring.is_empty() {
+                view.waits.push("no move begins until the upgrade has reached every node".into());
             }
             self.retire(pool, &stores, &mut view).await;
         }
@@ -223,15 +228,30 @@ impl Controller {
     ) {
         self.review_moves(pool, stores, view).await;
         let is_standby = |node: &Node| self.standby_zones.contains(&node.zone);
-        let fit =
-            stores.iter().filter(|it| !it.1.is_held && self.crews[it.0].is_steady(is_standby));
-        let sources = BTreeSet::from_iter(fit.map(|(partition, _)| *partition));
-        let targets = sources.iter().copied().filter(|it| {
-            let Crew { members, missing, .. } = &self.crews[it];
-            missing.is_empty()
-                && (self.standby_zones.is_empty() || members.iter().any(|it| is_standby(&it.node)))
-        });
-        let (targets, settings) = (targets.collect(), view.roster.settings);
+        let settings = view.roster.settings;
+        let (mut sources, mut targets) = (BTreeSet::new(), BTreeSet::new());
+        let mut bars = Vec::new();
+        for (&partition, store) in stores.iter().filter(|it| !it.1.is_held) {
+            let crew = &self.crews[&partition];
+            if let Some(why) = crew.bar_to_giving(is_standby) {
+                bars.push(format!("no range leaves or enters partition {partition}: {why}"));
+                continue;
+            }
+            sources.insert(partition);
+            let lacks_standbys = !self.standby_zones.is_empty()
+                && !crew.members.iter().any(|it| is_standby(&it.node));
+            match crew
+                .bar_to_taking(is_standby)
+                .or(lacks_standbys.then(|| "it has no standbys".into()))
+            {
+                Some(_) if store.retirement.is_some() => {}
+                Some(why) => bars.push(format!("partition {partition} takes no range: {why}")),
+                None => _ = targets.insert(partition),
+            }
+        }
+        if settings.balances || !view.retiring.is_empty() {
+            view.waits.extend(bars);
+        }
         let scale = (pool.0.now(), M::SHARD_BYTES);
         let orders = self.balancer.plan(stores, (sources, targets), &settings, scale);
         let started = join_all(orders.iter().map(|order| pool.obey(order, settings.pace))).await;
@@ -280,21 +300,43 @@ impl Controller {
         for (&partition, store) in stores {
             let is_empty =
                 store.ranges.is_empty() && store.idle.is_empty() && store.incoming.is_none();
+            let mut wait =
+                |what: &str| view.waits.push(format!("partition {partition} stays until {what}"));
             let (what, done) = match store.retirement {
                 Some((Retirement::Begun, _)) if is_empty && !store.is_held => {
                     ("closing", pool.end_retirement(partition).await)
                 }
+                Some((Retirement::Begun, _))
+                    if store.ranges.is_empty() && !store.idle.is_empty() =>
+                {
+                    wait(
+                        "its moves are on all their targets' copies and backups, and --linger has passed",
+                    );
+                    continue;
+                }
                 Some((Retirement::Ended, last)) if last <= store.expired => {
-                    // A restore to an earlier time needs its backups to reach this far.
-                    let call = Call { origin: None, ask: Ask::Secured(Duration::ZERO) };
-                    let secured = pool.0.call(partition, call).await;
+                    // A restore to an earlier time needs its backups to reach this far. Its nodes have
+                    // nothing left to lose, so one that is down does not count.
+                    let ask = match pool.0.level() >= Level::SIX {
+                        true => Ask::BackedUp,
+                        false => Ask::Secured(Duration::ZERO),
+                    };
+                    let secured = pool.0.call(partition, Call { origin: None, ask }).await;
                     if !matches!(secured, Ok((_, Reply::Secured(seq))) if seq >= last) {
+                        wait("its last commit is backed up");
                         continue;
                     }
                     ("removing", pool.0.remove(partition, last).await)
                 }
+                Some((Retirement::Ended, _)) => {
+                    wait("its --history has passed");
+                    continue;
+                }
                 _ => continue,
             };
+            if let Err(fault) = &done {
+                wait(&format!("this passes: {fault}"));
+            }
             view.actions.push((format!("{what} the empty partition {partition}"), done));
         }
     }

@@ -170,6 +170,7 @@ mod tests {
                 leader: Some((node(1).addr, 0)),
                 members: [(1, true), (4, has_caught_up), (3, false)].map(member).into(),
                 missing: vec![(node(3), Duration::MAX)],
+                ..Crew::default()
             };
             let (mut roster, mut spares) = (Roster::default(), BTreeMap::new());
             for (id, duty) in [(4, Some(Duty { partition: 0, old: node(2), id: 4 })), (5, None)] {

@@ -104,8 +104,8 @@ impl Pins {
         let image = &next_page(&mut pages);
         let offer = Offer { pin: name, is_replicated, image, image_bytes };
         let offer = postcard::to_stdvec(&offer).expect("an offer always serializes");
-        let fetcher =
-            Fetcher { address: caller.into(), term: opening.term, answered: env.clock.monotonic() };
+        let (answered, index) = (env.clock.monotonic(), pin.image().index());
+        let fetcher = Fetcher { address: caller.into(), term: opening.term, answered, index };
         let (pages, fetcher) = (pages.into(), fetcher.into());
         Ok((Reader { source: pin, pages, env: env.clone(), fetcher }, offer))
     }

@@ -329,6 +329,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         is_disk_full: disk == DiskHealth::Full,
         disk_fault: if disk == DiskHealth::Sound { String::new() } else { disk.to_string() },
         backup_fault: shared.backup_fault.lock().clone().unwrap_or_default(),
+        waits: shared.waits.lasting(std::time::Instant::now()),
         last_head: head.and(last_head.or(head)).map(Into::into),
     }
 }

@@ -49,6 +49,7 @@ mod source;
 mod survivor;
 mod sync_watch;
 mod transfer;
+mod waits;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -143,6 +144,8 @@ struct Shared {
     backup_fault: parking_lot::Mutex<Option<String>>,
     /// See [`Replica::note_waiting_letters`].
     waiting_letters: parking_lot::Mutex<Option<String>>,
+    /// See [`Replica::note_wait`].
+    waits: waits::Waits,
     /// See [`Metered`].
     received: Arc<AtomicU64>,
     /// The bytes that have come on the connections of this node's own fetches.
@@ -184,6 +187,7 @@ impl Member {
             vouched: SetOnce::new(),
             backup_fault: Default::default(),
             waiting_letters: <_>::default(),
+            waits: Default::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
             lone_listing: lone_listing::LoneListing::default(),
@@ -397,6 +401,10 @@ impl Replica for Member {
 
     fn note_schedule(&self, to: &str) {
         self.0.backup_to.set(to.into()).ok();
+    }
+
+    fn note_wait(&self, what: &'static str, why: Option<String>) {
+        self.0.waits.note(what, why, std::time::Instant::now());
     }
 
     fn note_backup_fault(&self, fault: Option<String>) {

@@ -87,14 +87,28 @@ impl Service {
                 self.deliver_again(&store, (of, run), [senders, receivers]).await?,
             )),
             Ask::Strained => {
-                Ok(Reply::Strained(self.queue_ratio() > 0.5 || self.replica.has_laggard().await))
+                // A move adds nothing to its source's log, so a laggard there loses nothing by it.
+                let is_target =
+                    super::led(self).await.is_none_or(|it| it.survey.incoming().is_some());
+                let lags = is_target && self.replica.has_laggard().await;
+                Ok(Reply::Strained(lags || self.queue_ratio() > 0.5))
             }
             ask => {
                 let (service, own) = (self.clone(), store.clone());
+                let (needs_copies, reads_history) =
+                    (matches!(ask, Ask::Secured(_)), matches!(ask, Ask::Changes { .. }));
+                let has_peers = !standing.is_lone() && !standing.is_sole_voter;
                 let answer = blocking(move || Ok(service.pooling.host.answer(&own, ask)));
                 match answer.await? {
-                    Ok(Reply::Secured(seq)) => {
+                    Ok(Reply::Secured(seq)) if needs_copies => {
                         Ok(Reply::Secured(seq.min(self.secured(&store).await)))
+                    }
+                    Ok(Reply::Secured(seq)) => Ok(Reply::Secured(seq.min(self.backed_up(&store)))),
+                    // A leader that knows of damage hands over to a sound copy, where the move goes on.
+                    Err(Fault::Refused(why))
+                        if reads_history && has_peers && !store.damage().is_empty() =>
+                    {
+                        Err(Fault::Unavailable(why))
                     }
                     // A peer will repair them.
                     Ok(Reply::Damaged(_)) if !standing.is_lone() => Ok(Reply::Damaged(Vec::new())),

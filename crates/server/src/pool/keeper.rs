@@ -27,6 +27,8 @@ const SEALED_POLL: Duration = Duration::from_millis(25);
 /// How often it lists its store, and how often at first while any copy there is not serving.
 const LIST_EVERY: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
 
+const MOVE_WAITS: &str = "a move waits";
+
 /// By target, the store and the `seq` up to which no seal of that store can thaw.
 #[derive(Default)]
 pub(super) struct Decided(Mutex<HashMap<u32, (Site, Seq)>>);
@@ -68,6 +70,12 @@ impl Service {
             known.get_or_init(|| ());
         }
         standing.is_lone() || known.get().is_some()
+    }
+
+    /// As [`note`], and `cluster status` names a fault that lasts.
+    pub(super) fn tell<T>(&self, what: &'static str, result: Result<T, Fault>) -> Option<T> {
+        self.replica.note_wait(what, result.as_ref().err().map(ToString::to_string));
+        note(what, result)
     }
 
     pub(crate) fn awaits_vouching(&self) -> bool {
@@ -112,8 +120,8 @@ async fn carry_on(service: &Arc<Service>) {
                 sleep(TICK).await;
             };
             tokio::select! {
-                result = pool.carry_on(partition) => note("a move waits", result).unwrap_or(()),
-                () = ended => {}
+                result = pool.carry_on(partition) => service.tell(MOVE_WAITS, result).unwrap_or(()),
+                () = ended => service.replica.note_wait(MOVE_WAITS, None),
             }
         }
         timeout(TICK, news.changed()).await.ok();
@@ -136,7 +144,7 @@ async fn thaw(service: &Arc<Service>) {
                     let (site, seq) = (survey.site, part.version);
                     asks.push(async move {
                         let is_decided = pool.decide_seals(site, target, seq).await;
-                        match note("a range cannot serve again yet", is_decided) {
+                        match service.tell("a range cannot serve again yet", is_decided) {
                             Some(true) => decided.0.lock().extend([(target, (site, seq))]),
                             Some(false) => sleep(SEALED_POLL).await,
                             None => sleep(TICK).await,

@@ -172,5 +172,6 @@ fn overview(view: &Overview) -> pb::Overview {
         unowned: view.unowned.to_string(),
         load_ratio: view.peaks[0],
         size_ratio: view.peaks[1],
+        waits: view.waits.clone(),
     }
 }

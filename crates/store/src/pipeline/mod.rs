@@ -83,7 +83,7 @@ use crate::space::Room;
 pub(crate) struct Pipeline {
     pub shared: Arc<Shared>,
     pub releaser: Releaser,
-    background: Background,
+    pub background: Background,
     pub state: Mutex<State>,
     shown: Shown,
     errands: Mutex<Errands>,

@@ -70,6 +70,7 @@ impl Reclaimer {
         // until a later segment is removed. After that gap they are kept only for their readers.
         let mut overdue = VecDeque::new();
         let (copied, read_by_movers) = (LazyCell::new(|| self.copied()), self.read_by_movers());
+        let needed_by_followers = self.needed_by_followers();
         while let Some(&name) = kept.front() {
             let next = self.start_of(retained, manifest, name.segment_number() + 1)?;
             let excess = (kept_bytes + self.history_logs(retained)).saturating_sub(allowed.bytes);
@@ -82,10 +83,10 @@ impl Reclaimer {
             let is_wanted =
                 |next: Start| !allowed.is_past(next.base_seq) && next.index > first_index();
             let is_purged = name.segment_number() < retained.purged_below;
-            // A mover may have read nearly all of its own segment, so only the later ones count.
+            // Its reader may have read nearly all of its own segment, so only the later ones count.
             let later_bytes = kept_bytes - self.size_of(retained, name)?;
             let is_unread = |next: Start| {
-                next.base_seq > read_by_movers
+                (next.base_seq > read_by_movers || (next.index > needed_by_followers && !is_purged))
                     && next.index > first_index()
                     && later_bytes + self.logs_from(retained, next.index) <= self.most_unread()
             };

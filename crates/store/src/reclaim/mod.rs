@@ -1,5 +1,6 @@
 //! Gives back the space that nothing needs: old manifests, expired history and replaced files.
 
+mod followers;
 mod history;
 mod last_returned;
 mod moves;
@@ -44,6 +45,7 @@ pub(crate) struct Reclaimer {
     stretches: Mutex<Stretches>,
     schedule: Mutex<Schedule>,
     movers: Mutex<moves::Movers>,
+    followers: Mutex<followers::Followers>,
     /// For the warning that history is shorter than its stated age.
     cut_short: Once,
 }
@@ -66,7 +68,7 @@ impl Reclaimer {
     pub fn new(shared: Arc<Shared>, retained: Retained, relocations: Relocations) -> Arc<Self> {
         let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
         let schedule = Mutex::new(Schedule { last_roll: shared.now(), ..Schedule::default() });
-        let (removals, stretches, movers) = Default::default();
+        let (removals, stretches, movers, followers) = Default::default();
         Arc::new(Self {
             shared,
             retained,
@@ -75,6 +77,7 @@ impl Reclaimer {
             stretches,
             schedule,
             movers,
+            followers,
             cut_short: Once::new(),
         })
     }
@@ -167,14 +170,15 @@ impl Reclaimer {
     fn try_reclaim(self: &Arc<Self>, hurry: bool) -> Result<()> {
         let mut retained = self.retained.lock();
         let total = self.shared.files.space()?.total;
+        let pin_cap = self.shared.options.pin_cap.unwrap_or(total / 10);
         let (history_cap, pin_cap, hurry) = match self.shared.space.is_full() {
-            true => (0, 0, true),
+            true => (0, pin_cap.min(self.shared.space.level().affordable_pins()), true),
             false => (
                 self.shared
                     .space
                     .level()
                     .affordable_history(self.shared.options.history_bytes(total)),
-                self.shared.options.pin_cap.unwrap_or(total / 10),
+                pin_cap,
                 hurry || self.shared.space.level().is_low(),
             ),
         };

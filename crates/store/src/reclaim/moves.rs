@@ -31,7 +31,7 @@ impl Reclaimer {
         movers.values().map(|(after, _)| *after).min().unwrap_or(Seq::MAX)
     }
 
-    /// The most history that is kept only because a mover has yet to read it.
+    /// The most history that is kept only because a mover or a follower has yet to read it.
     pub(super) fn most_unread(&self) -> u64 {
         let level = self.shared.space.level();
         if level.is_low() { level.floor().bytes / 2 } else { level.total().bytes / 10 }

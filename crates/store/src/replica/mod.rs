@@ -232,6 +232,17 @@ impl ReplicaLog {
         self.0.releaser.last_returned().filter(|_| leading)
     }
 
+    /// Keeps the entries from `index` on for the follower `id`, which is fetching the image that ends
+    /// there. That lasts for a minute, takes a tenth of the disk at most, and gives way to a purge.
+    pub fn keep_for_follower(&self, id: u64, index: u64) {
+        self.0.background.reclaimer.keep_for_follower(id, index);
+    }
+
+    /// Renews that from `index` on, if it still stands. With none, the follower has caught up.
+    pub fn note_follower(&self, id: u64, index: Option<u64>) {
+        self.0.background.reclaimer.note_follower(id, index);
+    }
+
     /// Says that a leader returned the root at `seq`. Observers get it once it is saved here.
     pub fn release(&self, seq: Seq) {
         if seq > self.returned() {

@@ -164,6 +164,13 @@ impl Level {
         if share >= 1.0 { cap } else { (cap as f64 * share) as u64 }
     }
 
+    /// The bytes that readers' pins may hold of a full disk. A reader that has only outlived a checkpoint
+    /// holds next to nothing, and to end its pin would make no room. It gives way long before deletes do.
+    pub fn affordable_pins(&self) -> u64 {
+        let [_, for_retention, _] = self.rooms();
+        if for_retention.files == 0 { 0 } else { self.quarter().bytes.min(for_retention.bytes / 2) }
+    }
+
     /// Whether a checkpoint should free `commit_log` bytes and the dead files without delay.
     pub fn needs_checkpoint(&self, commit_log: u64) -> bool {
         let gain = self.dead + Room { bytes: commit_log, files: 0 };

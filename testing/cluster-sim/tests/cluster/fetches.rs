@@ -33,10 +33,11 @@ fn an_image_may_be_larger_than_any_message() {
     assert_eq!(cluster.counts["images installed"], 1);
 }
 
-/// The source keeps all that it takes in its logs, and next to no history.
-#[test]
-fn a_fetch_gains_on_logs_that_grow_faster_than_its_rate() {
+/// How many an empty node installs until it has caught up, on disks of `capacity`. The source keeps all
+/// that it takes in its logs, and next to no history.
+fn images_under_load(capacity: u64) -> u64 {
     let mut cluster = Cluster::new(2);
+    cluster.nodes.iter().for_each(|node| node.machine.disk().set_capacity(capacity));
     (cluster.options.history, cluster.options.memory) = (Some(0), 32 << 20);
     (cluster.fetching.rate, cluster.replay_rate) = (512 << 10, 1 << 20);
     cluster.fetching.request_bytes = 256 << 10;
@@ -56,10 +57,21 @@ fn a_fetch_gains_on_logs_that_grow_faster_than_its_rate() {
             cluster.start(2);
         }
         if cluster.nodes[2].status().is_some_and(|it| it.trusted) {
-            return assert!(installs(&cluster) > 1, "it had nothing to gain on");
+            return installs(&cluster);
         }
     }
     panic!("it has installed {} images, and is still behind", installs(&cluster));
+}
+
+/// A tenth of the disk is less than what is written during the first fetch.
+#[test]
+fn a_fetch_gains_on_logs_that_grow_faster_than_its_rate() {
+    assert!(images_under_load(256 << 20) > 1, "it had nothing to gain on");
+}
+
+#[test]
+fn a_follower_goes_on_from_its_first_image_though_there_is_no_history() {
+    assert_eq!(images_under_load(16 << 30), 1);
 }
 
 /// A live follower is sent for an image, and the other follower dies meanwhile.

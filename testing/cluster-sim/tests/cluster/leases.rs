@@ -141,7 +141,7 @@ fn a_fetch_renews_no_lease_if_its_requests_are_old_or_of_a_later_term() {
         let (term, began) = (cluster.status().unwrap().term + later, clock.monotonic());
         for _ in 0..LEASE_WAIT.as_secs() {
             let answered = if is_old { began } else { clock.monotonic() };
-            let fetcher = Fetcher { address: away.to_string(), term, answered };
+            let fetcher = Fetcher { address: away.to_string(), term, answered, index: 0 };
             cluster.deliver(leader, Input::Fetching(fetcher, Box::new(drop)));
             cluster.run_for(ms(1000));
         }

@@ -25,6 +25,8 @@ const LATE: Disk = |_| Duration::from_secs(1);
 #[derive(Clone, Copy)]
 enum Load {
     EachSecond(u32),
+    /// Under rising keys, which lie ahead of the passes. The move has one minute.
+    AddEachSecond(u32),
     EachPage(u32),
     InRounds(&'static [u32]),
     BeforeTheSeal(u32),
@@ -48,14 +50,16 @@ fn move_beside(load: Load, disk: Disk, values: u32) -> (Stage, Duration) {
         let (rounds, written) = (Cell::new(0), Cell::new(0));
         let callers = async |partition, ask: &Ask| {
             let (passed, mut is_seal) = (pool.0.now() - began, false);
-            assert!(passed < Duration::from_secs(200), "the move never ends");
+            let is_adding = matches!(load, Load::AddEachSecond(_));
+            let limit = Duration::from_secs(if is_adding { 60 } else { 200 });
+            assert!(passed < limit, "the move never ends");
             if let Ask::Commit { ops, .. } = ask {
                 is_seal = partition != to;
                 let bytes: usize = ops.iter().map(Op::bytes).sum();
                 pool.0.sleep(disk((bytes / VALUE_BYTES) as u32)).await;
             }
             let count = match (load, ask) {
-                (Load::EachSecond(count), _) => {
+                (Load::EachSecond(count) | Load::AddEachSecond(count), _) => {
                     ((pool.0.now() - began) * count).as_secs() as u32 - written.get()
                 }
                 (Load::EachPage(count), Ask::Read(_)) => count,
@@ -65,8 +69,8 @@ fn move_beside(load: Load, disk: Disk, values: u32) -> (Stage, Duration) {
                 (Load::BeforeTheSeal(count), _) if is_seal => count,
                 _ => 0,
             };
-            written.set(written.get() + count);
-            write(&mut (0..count).map(|_| 0));
+            let first = 900_000 + written.replace(written.get() + count);
+            write(&mut (first..first + count).map(|key| if is_adding { key } else { 0 }));
             if is_seal {
                 sealed.set(Some(pool.0.now()));
             }
@@ -89,6 +93,19 @@ fn is_outrun(stage: &Stage) -> bool {
 #[test]
 fn slow_syncs_alone_do_not_let_callers_outrun_a_move() {
     let (stage, pause) = move_beside(Load::EachSecond(8), LATE, 30);
+    assert!(matches!(stage, Stage::Taken(_)) && pause.as_secs() < 5, "{stage:?} {pause:?}");
+}
+
+#[test]
+fn slow_syncs_do_not_keep_a_small_group_moving_for_minutes() {
+    let (stage, pause) = move_beside(Load::AddEachSecond(20), LATE, 60);
+    assert!(matches!(stage, Stage::Taken(_)) && pause.as_secs() < 5, "{stage:?} {pause:?}");
+}
+
+#[test]
+fn rounds_that_are_longer_and_shorter_in_turn_end_in_a_seal() {
+    let disk = |values| Duration::from_millis(if values < 18 { 1200 } else { 600 });
+    let (stage, pause) = move_beside(Load::EachSecond(20), disk, 0);
     assert!(matches!(stage, Stage::Taken(_)) && pause.as_secs() < 5, "{stage:?} {pause:?}");
 }
 
@@ -121,6 +138,8 @@ fn a_burst_that_slips_in_before_the_seal_ends_the_move() {
 
 #[test]
 fn a_copy_that_only_just_keeps_up_with_its_feed_is_cancelled() {
-    let (stage, pause) = move_beside(Load::EachPage(50), LATE, 300);
+    // Its empty commits are quick, so its pages stay small.
+    let disk = |values| if values == 0 { Duration::ZERO } else { LATE(values) };
+    let (stage, pause) = move_beside(Load::EachPage(50), disk, 300);
     assert!(is_outrun(&stage) && pause.is_zero(), "{stage:?} {pause:?}");
 }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Survival, tiny_options};
 use shardroot_store::format::Name;
-use shardroot_store::{Cause, Commit, CommitError, Op, Options};
+use shardroot_store::observer::Observer;
+use shardroot_store::{Cause, Commit, CommitError, Op, Options, Scan};
 
 use crate::Context;
 
@@ -96,6 +97,31 @@ fn deletes_work_on_a_full_disk_and_make_room() {
         rig.power_loss(Survival::Random);
         rig.recover();
     }
+}
+
+#[test]
+fn a_full_disk_ends_a_readers_pin_only_once_that_holds_room() {
+    let mut rig = Rig::new(1, Options { memory: 1 << 20, ..tiny_options(6, 1 << 20) });
+    rig.disk().set_capacity(16 << 20);
+    rig.open().unwrap();
+    for _ in 0..3 {
+        fill(&mut rig);
+        rig.world.run_for(Duration::from_secs(60));
+    }
+    assert_eq!(fill(&mut rig), 0);
+    let env = rig.machine.process().read_only_env();
+    let snapshot = Observer::open_in(env, Default::default()).unwrap().snapshot().unwrap();
+    let read = || snapshot.scan(Scan::prefix(0, "bulk/").limit(1));
+    delete(&rig);
+    rig.store().checkpoint().unwrap();
+    assert_eq!(read().unwrap().entries.len(), 1);
+
+    let all = |shard| Op::DeleteRange { shard, start: "".into(), end: None, before_seq: None };
+    let deletes = Commit { ops: (0..4).map(all).collect(), ..Commit::new() };
+    let receipt = rig.store().commit(deletes.clone()).unwrap();
+    rig.ledger().adopt(deletes, receipt);
+    rig.await_health();
+    assert!(read().unwrap_err().to_string().contains("this snapshot is gone"));
 }
 
 #[test]

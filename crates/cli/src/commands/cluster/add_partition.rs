@@ -32,6 +32,11 @@ pub struct Args {
     // See `cluster up --groups` for why it is off, and journal/groups/moves.md.
     #[arg(long)]
     groups: bool,
+    /// Add one that holds no groups, though all the others do. It can never be retired
+    // It gains no speed. Off, because a forgotten --groups cannot be undone. Turn it on for data that
+    // is placed by shard beside a pool: journal/bugs/1845-forgotten-flag-adds-a-partition-that-cannot-go.md.
+    #[arg(long, conflicts_with = "groups")]
+    plain: bool,
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
@@ -53,8 +58,18 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         check(&args.nodes)?;
     }
     let placement = {
-        let Args { nodes, shards, recreate, groups, overrides, noting, off, patience, seeds } =
-            args;
+        let Args {
+            nodes,
+            shards,
+            recreate,
+            groups,
+            plain,
+            overrides,
+            noting,
+            off,
+            patience,
+            seeds,
+        } = args;
         block_on(async {
             let (fleet, map) = seeds.connect().await?;
             let (nodes, standbys) = regions::part(&map, nodes, recreate.is_some())?;
@@ -65,7 +80,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             add(
                 &fleet,
                 map,
-                &Addition { nodes, shards, recreate, groups, overrides, noting, off, patience },
+                &Addition {
+                    nodes,
+                    shards,
+                    recreate,
+                    groups,
+                    plain,
+                    overrides,
+                    noting,
+                    off,
+                    patience,
+                },
                 standbys,
             )
             .await

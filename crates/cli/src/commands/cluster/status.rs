@@ -64,6 +64,9 @@ struct Auto {
     spares: Vec<Spare>,
     moves: Vec<MoveSummary>,
     retiring: Vec<Retiring>,
+    /// What holds back a move or a retirement.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    waits: Vec<String>,
     unowned: String,
     load_ratio: f64,
     size_ratio: f64,
@@ -150,9 +153,29 @@ impl From<Overview> for Auto {
     fn from(view: Overview) -> Self {
         let (lines, settings) =
             (controller::lines(&view), view.settings.unwrap_or_default().into());
-        let Overview { braked, spares, moves, retiring, unowned, load_ratio, size_ratio, .. } =
-            view;
-        Self { settings, braked, spares, moves, retiring, unowned, load_ratio, size_ratio, lines }
+        let Overview {
+            braked,
+            spares,
+            moves,
+            retiring,
+            waits,
+            unowned,
+            load_ratio,
+            size_ratio,
+            ..
+        } = view;
+        Self {
+            settings,
+            braked,
+            spares,
+            moves,
+            retiring,
+            waits,
+            unowned,
+            load_ratio,
+            size_ratio,
+            lines,
+        }
     }
 }
 

@@ -140,7 +140,7 @@ fn apply_takes_a_plain_partitions_node_for_lines_with_groups() {
     let mut rig = Rig::blank(0, &[]);
     rig.start_all([0, 1, 13, 14, 15]);
     init_a_pool(&rig, 8);
-    lines(&rig, &format!("cluster add-partition --shards=8 z1={}", rig.addr(1)));
+    lines(&rig, &format!("cluster add-partition --plain --shards=8 z1={}", rig.addr(1)));
     let apply = |line: &str| rig.call_at(1, &["apply"]).input(line).run();
     apply(r#"{"group": "g", "ops": [{"op": "put", "key": "k", "value": "v"}]}"#).success();
     apply(r#"{"get": {"shard": 0, "key": "k"}}"#).fails_with("no partition was named");

@@ -144,6 +144,29 @@ pub fn part(
     Ok((voters, standbys))
 }
 
+/// Refuses `standbys` that another partition has than that of `voters`, or the one to `recreate`. After
+/// a switch, an earlier run's voters are this one's standbys.
+pub(super) fn check_standbys(
+    map: &ClusterMap,
+    [voters, standbys]: [&[Machine]; 2],
+    recreate: Option<u32>,
+) -> Result<()> {
+    for (other, host) in standbys.iter().filter_map(|it| fleet::find(map, &it.addr).ok()) {
+        let (number, addr) = (other.partition, &host.addr);
+        let has_voter = voters.iter().any(|it| other.hosts.iter().any(|own| own.addr == it.addr));
+        let way_out = match other.hosts.iter().all(|it| map.stands_by(&it.zone)) {
+            _ if has_voter || recreate == Some(number) => continue,
+            false => "use another".into(),
+            true if other.version == 0 => {
+                format!("it was planned before a switch, so add --recreate {number}")
+            }
+            true => format!("it serves in the region that stands by, so {WAY_ACROSS}"),
+        };
+        bail!("nothing was changed, since {addr} is a node of {}: {way_out}", map::name(number));
+    }
+    Ok(())
+}
+
 /// What would keep a partition from going on in the standby region.
 pub fn problem(map: &ClusterMap, placement: &Placement, reports: &[Report]) -> Option<Problem> {
     let (order, partition) = (map.with_standby()?, placement.partition);

@@ -17,6 +17,8 @@ use crate::admin::off::Off;
 use crate::admin::succession::seq_of;
 use crate::{map, regions};
 
+const PLANNED: &str = "it is planned, but not created: let its command end, or run that again";
+
 pub struct Switch {
     pub to: String,
     pub consent: Consent,
@@ -76,7 +78,10 @@ pub async fn switch(
     let named = |placement: &Placement, why| format!("{}: {why}", map::name(placement.partition));
     if orphans.is_empty() {
         let objections = surveys.iter().filter_map(|it| Some(named(&it.0, objection(it)?)));
-        let objections = Vec::from_iter(objections);
+        // It would be created in the region that then stands by.
+        let planned = map::live(&map).filter(|it| is_new && it.version == 0);
+        let planned = planned.map(|it| named(it, PLANNED.into()));
+        let objections = Vec::from_iter(objections.chain(planned));
         ensure!(objections.is_empty(), "nothing was changed:{}", fleet::list(&objections));
     } else {
         takeover::check(fleet, &ordered, &orphans, args).await?;

@@ -134,6 +134,8 @@ impl Feed {
             // It may know that an earlier leader returned more than this one was told.
             node.log().release(echo.returned);
             self.resend_if_stuck(node);
+            let has = Some(node.matched(self.id).max(self.began.index));
+            node.log().note_follower(self.id, has.filter(|it| node.raft.store().is_old(it + 1)));
         }
     }
 
