@@ -347,3 +347,10 @@ For bugs 1956 and 1967, and not yet read by anyone else:
 `the_lease_is_short_only_while_there_are_standbys` asserted that one standby and the catalogue stop a partition, which was bug 1785. It now asserts the same times of two standbys, and the stop for one voter. `a_region_that_could_not_take_over_is_refused` requires the first switch to refuse. Nobody else has read these.
 
 `malformed_frames_are_refused` expects "parts, and the limit is 201000", and no longer the exact count. That is now one less for a single `Commit` (bug 1819). Nobody else has read that.
+
+Nobody else has read these yet:
+
+- `a_fetch_gains_on_logs_that_grow_faster_than_its_rate` has disks of 256 MiB. With larger ones the leader now keeps what follows the first image (bug 1782), so there was nothing to gain on. Its load and its assertion are the same.
+- In `a_copy_that_only_just_keeps_up_with_its_feed_is_cancelled`, empty commits are now quick. Where they take a second too, pages are larger (bug 1258), and that move ends with a pause of 3 s.
+- One test and four scripts that add a plain partition to a pool give `--plain` (bug 1845).
+- The script of bug 1188 no longer dumps again after "this snapshot is gone" (bug 1929).
