@@ -108,6 +108,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [retention](groups/retention.md) | Expiry by rule, erasure, and moving keys with their ages |
 | [clocks](groups/clocks.md) | Deleting by age when the clock may be wrong |
 | [group-retention](groups/group-retention.md) | Retention, erasure and observers by group |
+| [outbox-index](groups/outbox-index.md) | Finding letters and rules by an index, and a partition with five million groups |
 | [timer-index](groups/timer-index.md) | Tying a timer to its key's life, and finding it by its deadline |
 | [first-load](groups/first-load.md) | What a loaded timer counts from, so that no rerun brings a key back |
 | [replays-after-loads](groups/replays-after-loads.md) | Whether a replayed letter applies, after any load of its receiver |

@@ -1,6 +1,6 @@
 # 1869. A burst of letters between many pairs passes the memory bound
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Trigger.** Plain use, with no fault. One client sends 1,200 commits, one at a time, in 20 s. Each is of another channel, and has a small letter to each of 1,000 members.
@@ -11,6 +11,8 @@ Found by: the tester of the core
 
 It is not bug 1774 or 1778: nothing is down, and there is no search. Nor is it `small-letters-after-an-outage-pass-the-memory-bound`: each outbox has one letter.
 
-**Fix** (not tried). Beyond a limit, forget the news and call `search_again`, as for failed outboxes. Take turns by sender.
+**Fix.** A leader remembers some tens of thousands of outboxes at most, and finds the rest again in the index. Those of a commit with up to 16 letters take turns with the others, so they pass a burst. That was lead 1910. See [the decision](../groups/outbox-index.md).
 
-**Test.** `promise/burst-of-letters-passes-the-memory-bound`, which is expected to fail.
+**Test.** `a_burst_is_left_to_the_search_and_a_lone_letter_passes_it`, in `crates/server/src/pool/post/lines/tests.rs`. The script's peak is now 213 MiB.
+
+**Cost.** That of the index, which [the decision](../groups/outbox-index.md) gives.

@@ -1,6 +1,6 @@
 # 1870. A dump or an erasure of a large channel passes the memory bound
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Trigger.** Plain use, with no fault. A group has sent one small letter to each of 100,000 groups, and all have arrived. It keeps them for 5 to 15 minutes, or until a backup. Meanwhile someone runs `dump --group`, `erase` or `compact --group` on it.
@@ -23,8 +23,8 @@ That is 3 to 5 KiB for each receiver and each command, with no limit, so a conta
 
 Bug 1773 is about the time to seek through groups that have no letters. A fix that indexes outboxes leaves this.
 
-**Fix** (not tried). Take the outboxes a page at a time, such as `ASKED` of them, and make the futures lazily.
+**Fix.** Dumps, erasures, compactions, purges and recalls take about a thousand outboxes at a time. A compaction or a purge reads their records from one snapshot, so that one backup of each receiver still does.
 
-**Elsewhere.** By reading: a receiver with as many senders, and a purge, whose `release_all` lists all that a partition keeps. In one erasure of a sender with 40,000 receivers, another group's letters waited 4.7 s.
+**Test.** `promise/dump-or-erase-of-a-large-channel-passes-the-memory-bound`. Four dumps at once now peak at 209 MiB. Most of the rise that is left is the node's observer, which they share.
 
-**Test.** `promise/dump-or-erase-of-a-large-channel-passes-the-memory-bound`, which is expected to fail.
+**Cost.** A dump or an erasure that waits now names only outboxes of the first page that has any.

@@ -1,6 +1,6 @@
 # 1872. Small letters that have waited out an outage take their sender to 2 GiB
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Trigger.** One ordinary fault. A partition is paused for some seconds. Meanwhile a channel elsewhere posts 500 messages, each with a letter of one `add` to 600 members there. Then the partition goes on.
@@ -19,6 +19,8 @@ Why three copies take less was not traced. It needs no fault if a channel outrun
 
 **Cause.** By reading, and the figures fit. `round` in `crates/server/src/pool/post.rs` charges `CARRIED` (24 MiB) only with the letters' stored bytes, some tens each. `hand_over_all` in `crates/groups/src/post/courier.rs` then builds a commit for each of a round's 512 letters at once, and `placed` makes a new `Translator` for each. Its keys pin a fresh arena of 8 KiB (`ARENA_BYTES` in `groups/src/request.rs`). 512 couriers, times 512 letters, times 8 KiB is 2 GiB.
 
-**Fix** (not tried). Keep one `Translator` for a round, and charge each letter a fixed overhead too, for its commit, future and copies in the `Carrier`.
+**Fix.** A round has one `Translator`, and each letter counts for 3 KiB beside its bytes. A round that finds no room for all that it has read leaves the rest to the next.
 
-**Test.** `promise/small-letters-after-an-outage-pass-the-memory-bound`, which is expected to fail.
+**Test.** `promise/small-letters-after-an-outage-pass-the-memory-bound`. Its sender's peak goes from 81 to 116 MiB.
+
+**Cost.** None was measured.

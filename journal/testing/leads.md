@@ -296,7 +296,7 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | Bug | Seen by the tester of | What was seen |
 |---|---|---|
 | 1909 | the core | A follower showed a key 0.124 s past its timer's 100 ms, just after its leader was paused. On 0.6.0. |
-| 1910 | the core | Behind 1.5 million outboxes, a letter between two other groups had not arrived after 30 s. See 1869. |
+| 1910 | the core | Behind 1.5 million outboxes, a letter between two other groups had not arrived after 30 s. Fixed with 1869. |
 | 1911 | the clients | A read that the client's own certificate does not allow is `refused` in `apply`, where such a commit is `invalid`. On 0.6.0. |
 | 1912 | the clients | A second `load --group` of a dump with ages changes the root and the versions. The manual says that it changes nothing. |
 | 1913 | the operator's tools | After a `cluster restore` beside the old catalogue, onto the old standby region's zones, the old order of regions stays, and `region add` is refused until `region remove`. |

@@ -306,8 +306,7 @@ impl Work {
 
     /// The first place from `start` on at which the index has a group with rules or loads.
     fn next_ruled(&self, store: &Store, start: &Bytes) -> Result<Option<Bytes>> {
-        let at = keys::group_in(&start.slice(self.copy.key(b"").len()..));
-        let entries = index::ruled_from(self.copy, at.map_or(Position(0), |it| it.0));
+        let entries = index::ruled_at(self.copy, start);
         let next =
             store.scan(entries.limit(1))?.entries.pop().and_then(|it| index::position_in(&it.key));
         Ok(next.map(|it| self.copy.key(it.to_string().as_bytes()).max(start.clone())))

@@ -13,7 +13,9 @@ use shardroot_types::{
 
 use super::book::Book;
 use super::replay::{Double, Replay, Ruling};
-use super::{Arrival, Delivered, Envelope, Filed, LETTER_BYTES, Outbox, SETBACKS, id_of};
+use super::{
+    Arrival, Delivered, Envelope, Filed, LETTER_BYTES, NAMED_MARK, Outbox, SETBACKS, id_of, index,
+};
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
@@ -303,6 +305,11 @@ impl<F: Fleet> Round<'_, F> {
         let (seat, to) = (&self.to.1, (group, Position::of(&group.name)));
         translator.commit(to, Some(seat), &mut commit).map_err(Fault::Changed)?;
         let shard = seat.copy.first_shard;
+        let is_named =
+            |(key, _): &(Bytes, _)| key[keys::group_len(key)..].starts_with(&[b'!', NAMED_MARK]);
+        if notes.iter().any(is_named) && self.courier.pool.0.level() >= Level::SIX {
+            commit.ops.push(index::file_ruled(seat.copy, to.1));
+        }
         if let Some(Replay { arrivals: (key, value), .. }) = replay {
             commit = commit.put(shard, key.clone(), value.clone());
         }

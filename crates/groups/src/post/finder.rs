@@ -7,7 +7,7 @@ use bytes::Bytes;
 use shardroot_types::{Commit, DEEDS_SHARD, Op, Page, Result, Scan};
 
 use super::index::{self, Filed};
-use super::{DELIVERED, Letters, OUTBOX, Outbox};
+use super::{DELIVERED, Letters, NAMED_MARK, OUTBOX, Outbox};
 use crate::edits::Edits;
 use crate::{Position, Positions, keys, records};
 
@@ -123,6 +123,29 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         Ok(self.first(Scan::prefix(DEEDS_SHARD, key.clone()))?.is_some_and(|it| it.key == key))
     }
 
+    /// The first named mark at `positions`, from `start` on.
+    pub(super) fn next_named(
+        &self,
+        positions: &Positions,
+        start: &mut Bytes,
+    ) -> Result<Option<Bytes>> {
+        let (kinds, mut seeks) = (NAMED_MARK..=NAMED_MARK, usize::MAX);
+        if !self.is_listed()? {
+            return self.next_key(kinds, positions, start, &mut seeks);
+        }
+        let mut entries = index::ruled_at(self.copy, start);
+        while let Some(entry) = self.first(entries.clone())? {
+            let own = index::position_in(&entry.key).map(Positions::from).unwrap_or_default();
+            if let Some(key) =
+                self.next_key(kinds.clone(), &own.common(positions), start, &mut seeks)?
+            {
+                return Ok(Some(key));
+            }
+            entries.start = [&entry.key[..], b"\0"].concat().into();
+        }
+        Ok(None)
+    }
+
     /// Puts the entries that `outbox` must have before its copy is listed.
     pub fn entries_of(&self, outbox: &Outbox) -> Result<Vec<Op>> {
         let waits = self.first_waiting(outbox)?.map(|_| Filed::Waiting);
@@ -130,9 +153,9 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         Ok(waits.into_iter().chain(keeps).map(|it| outbox.file(self.copy, it)).collect())
     }
 
-    /// The same for the groups with rules or loads. Each call goes on from `starts`, which are empty at first,
+    /// The same for the groups with rules, loads or named marks. Each call goes on from `starts`, which are empty at first,
     /// and one that gives nothing has ended that.
-    pub fn next_ruled(&self, starts: &mut [Bytes; 2], mut seeks: usize) -> Result<Option<Vec<Op>>> {
+    pub fn next_ruled(&self, starts: &mut [Bytes; 3], mut seeks: usize) -> Result<Option<Vec<Op>>> {
         let (all, mut ops) = (Positions::all(), Vec::new());
         for (kind, start) in index::RULED.into_iter().zip(starts) {
             while let Some(key) = self.next_key(kind..=kind, &all, start, &mut seeks)? {

@@ -5,7 +5,7 @@
 //! |---|---|---|
 //! | `~COPY,wRECEIVER-SENDER.` | With each letter | By a round that has delivered all, unless it was put again |
 //! | `~COPY,kRECEIVER-SENDER.` | With each record of a delivery | With that record |
-//! | `~COPY,r-POSITION.` | With each change of a group's rules, and each load with ages | With its copy |
+//! | `~COPY,r-POSITION.` | With each change of a group's rules, each load with ages, and each named mark | With its copy |
 //!
 //! Both groups have their positions before their names, and an erased sender has `_PAIR` for its name.
 //!
@@ -30,8 +30,8 @@ pub(crate) const LISTED: &str = "s/listed/";
 /// Puts the entries between the flags and the hints of a copy's timers, so they end with those.
 const APART: u8 = b',';
 const ERASED: u8 = b'_';
-/// The kinds of own key of [loads](crate::loads) and of [rules](crate::rules).
-pub(super) const RULED: [u8; 2] = *b"br";
+/// The kinds of own key that few groups have: [loads](crate::loads), named marks and [rules](crate::rules).
+pub(super) const RULED: [u8; 3] = [b'b', super::NAMED_MARK, b'r'];
 
 /// What an entry says of its outbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,13 +118,18 @@ fn put(copy: Copy, key: Bytes) -> Op {
     Op::Put { shard: copy.first_shard, key, value: Bytes::from_static(b"0") }
 }
 
-/// Puts the entry of a group at `position` that has rules or loads.
+/// Puts the entry of a group at `position` that has one of those.
 pub(crate) fn file_ruled(copy: Copy, position: Position) -> Op {
     put(copy, ruled_from(copy, position).start)
 }
 
-/// Those entries, from `position` on.
-pub(crate) fn ruled_from(copy: Copy, position: Position) -> Scan {
+/// Those entries, from the position of the stored key `start` on.
+pub(crate) fn ruled_at(copy: Copy, start: &[u8]) -> Scan {
+    let digits = start.get(copy.key(b"").len()..).and_then(|it| it.get(..POSITION_DIGITS));
+    ruled_from(copy, Position(digits.and_then(keys::hex).unwrap_or(0)))
+}
+
+fn ruled_from(copy: Copy, position: Position) -> Scan {
     let prefix = [&flag(copy.number)[..], &[APART], b"r-"].concat();
     let start = [&prefix, format!("{position}.").as_bytes()].concat().into();
     Scan { start, ..Scan::prefix(copy.first_shard, prefix) }

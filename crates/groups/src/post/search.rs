@@ -81,10 +81,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
     /// What replaces each named mark at `positions` that has the name `group` with a mark.
     pub fn unname(&self, positions: &Positions, group: &[u8]) -> Result<Vec<Commit>> {
         let (shard, mut start, mut commits) = (self.copy.first_shard, Bytes::new(), Vec::new());
-        let mut seeks = usize::MAX;
-        while let Some(named) =
-            self.next_key(NAMED_MARK..=NAMED_MARK, positions, &mut start, &mut seeks)?
-        {
+        while let Some(named) = self.next_named(positions, &mut start)? {
             start = [&named[..], b"\0"].concat().into();
             let revived = named.rsplit(|byte| *byte == b'-').next().and_then(keys::hex);
             let Some(((_, to, from), revived)) = names_in(&named).zip(revived) else { continue };

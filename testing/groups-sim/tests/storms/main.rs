@@ -8,6 +8,7 @@ mod consumer;
 mod expiry;
 mod history;
 mod importer;
+mod index;
 mod interrupted;
 mod keyed;
 mod legal;
