@@ -22,7 +22,7 @@ use shardroot_groups::{
     CATALOGUE, Courier, Fault, Filed, Host, Letters, Outbox, Pool, Positions, ROUND_BYTES,
     weight_of,
 };
-use shardroot_store::{Bytes, Commit};
+use shardroot_store::{Bytes, Commit, Use};
 use shardroot_wire::pb::Role;
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
@@ -227,6 +227,7 @@ impl Office<'_> {
         let (couriers, carried) = (Shares::new(COURIERS), &Shares::new(CARRIED));
         let (mut running, mut ticks) = (FuturesUnordered::new(), interval(TICK));
         let (mut sorted, mut has_reported) = (Instant::now(), false);
+        let mut charge = (0, None);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let is_idle = self.lines.lock().is_idle();
@@ -266,6 +267,11 @@ impl Office<'_> {
                     let mut lines = self.lines.lock();
                     ended.into_iter().for_each(|(turn, has_more)| lines.end(atlas, turn, has_more));
                 }
+            }
+            let held = (self.lines.lock().bytes() + carried.held()).next_multiple_of(1 << 20);
+            if held != charge.0 {
+                let store = self.service.replica.store();
+                charge = (held, store.map(|it| it.memory().force(Use::Letters, held as u64)));
             }
             let turns = self.lines.lock().begin(atlas, |holder| couriers.try_take(holder, 1));
             if !turns.is_empty() {

@@ -37,6 +37,10 @@ impl Shares {
         Self { total, held: Mutex::default(), freed: Notify::new() }
     }
 
+    pub fn held(&self) -> usize {
+        self.held.lock().sum
+    }
+
     pub fn try_take(&self, holder: Holder, size: usize) -> Option<Share<'_>> {
         let Held { sum, each, .. } = &mut *self.held.lock();
         let own = each.entry(holder).or_default();

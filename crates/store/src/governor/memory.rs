@@ -27,6 +27,8 @@ pub enum Use {
     Queries,
     /// The same for the widest, which so keep none of those waiting.
     WidestQueries,
+    /// What a leader's couriers hold. They limit that themselves, by partition.
+    Letters,
     /// Large commits on streams, from before their bytes are read until they are taken.
     Arrivals,
     /// Commits that a server has taken and not yet answered.
@@ -46,6 +48,7 @@ impl Use {
         Self::Watchers,
         Self::Queries,
         Self::WidestQueries,
+        Self::Letters,
         Self::Arrivals,
         Self::Commits,
         Self::Peers,
@@ -61,7 +64,7 @@ impl Use {
                 (budget / 8).clamp(8 << 20, 2 * limits::COMMIT_BYTES as u64)
             }
             Self::Keys => (budget / 32).max(256 << 10),
-            Self::Peers => (budget / 8).max(4 << 20),
+            Self::Peers | Self::Letters => (budget / 8).max(4 << 20),
             Self::Readers | Self::Watchers | Self::Queries | Self::WidestQueries => {
                 (budget / 16).max(4 << 20)
             }

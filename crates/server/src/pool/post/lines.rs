@@ -223,6 +223,11 @@ impl Lines {
         }
     }
 
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.known.len() * 384
+    }
+
     pub fn is_idle(&self) -> bool {
         self.lines.is_empty()
     }
