@@ -22,6 +22,8 @@ pub struct NewTimer {
     pub queue: Bytes,
     /// On the clock of its copy.
     pub deadline: u64,
+    /// How many timers it stands for.
+    pub count: usize,
     seq: Seq,
     /// On the partition's clock, it is not due before this.
     earliest: u64,
@@ -52,9 +54,12 @@ impl NewTimers {
         for op in entry::entries(&batch.data).flat_map(entry::Entry::decoded) {
             let LoggedOp::Put { key, version: None, .. } = op else { continue };
             let Some((queue, deadline)) = timers::split(key) else { continue };
-            if found.last().is_none_or(|last| last.queue != queue || last.deadline > deadline) {
-                let queue = Bytes::copy_from_slice(queue);
-                found.push(NewTimer { queue, deadline, seq, earliest });
+            match found.last_mut().filter(|last| last.queue == queue && last.deadline <= deadline) {
+                Some(last) => last.count += 1,
+                None => {
+                    let queue = Bytes::copy_from_slice(queue);
+                    found.push(NewTimer { queue, deadline, count: 1, seq, earliest });
+                }
             }
         }
         if found.is_empty() {

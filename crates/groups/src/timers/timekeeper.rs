@@ -19,6 +19,8 @@ use crate::records::{Part, Saved, Survey};
 /// The most timers that one commit ends: in a queue's first turn, and while it is behind. So a flood in
 /// many groups holds up another's for little, and other groups' commits never wait for long.
 const TURNS: [usize; 2] = [32, TOGETHER];
+/// The same with its part of the [credit](MOST_CREDIT).
+const LONGEST_TURN: usize = 8 * TOGETHER;
 /// The most bytes of values that one commit ends in a held group. That leaves room for their keys.
 const PRESERVED_BYTES: usize = 3 * limits::VALUE_BYTES;
 /// How many are read first. Most looks find one that is due, and the next.
@@ -26,6 +28,9 @@ const GLANCE: usize = 4;
 /// A slice takes no further queue once it has so many timers, and each look counts for some.
 const SLICE: usize = 1024;
 const LOOK: usize = 4;
+/// Beyond that it may end as many as callers have set since the last, up to this. A slice waits in the
+/// queue of commits, so one of a fixed size would fall behind without end while that queue is long.
+const MOST_CREDIT: usize = 16 * SLICE;
 /// The most steps of searches in one slice.
 const STEPS: usize = 8;
 /// Searches look so many microseconds ahead. That is far more than lies between two slices.
@@ -56,6 +61,8 @@ pub struct Timekeeper {
     expiring: Option<u64>,
     /// The last slice had no room for all the queues that were due.
     is_cut_short: bool,
+    /// How many timers this slice may still end beyond its size.
+    credit: usize,
 }
 
 /// A commit that deletes some of one group's keys and their timers.
@@ -83,6 +90,7 @@ impl Timekeeper {
             surveyed,
             expiring,
             is_cut_short,
+            credit: 0,
         }
     }
 
@@ -103,6 +111,8 @@ impl Timekeeper {
                 self.surveyed = None;
             }
             self.follow(survey);
+            let set = new.as_ref().map_or(usize::MAX, |new| new.iter().map(|it| it.count).sum());
+            self.credit = set.min(MOST_CREDIT);
             for it in new.into_iter().flatten() {
                 if self.must_remember(survey, &it.queue, it.deadline) {
                     self.note(survey, it.queue, it.deadline);
@@ -124,7 +134,10 @@ impl Timekeeper {
         spent = spent.min(SLICE - 1);
         while spent < SLICE && turns_behind > 0 {
             let queue = self.behind.pop_front().expect("they were counted");
-            found.extend(self.turn(store, survey, (queue, leads.then_some(TURNS[1])), &mut spent));
+            // A held group's commit has no room for more keys.
+            let part = if survey.legal.cover(&queue) { 0 } else { self.credit / turns_behind };
+            let most = (TURNS[1] + part).min(LONGEST_TURN);
+            found.extend(self.turn(store, survey, (queue, leads.then_some(most)), &mut spent));
             turns_behind -= 1;
         }
         self.publish(survey);
@@ -218,7 +231,7 @@ impl Timekeeper {
         };
         let mut open = BTreeSet::from_iter(self.searches.iter().filter_map(lag));
         let (mut errors, mut steps) = (Vec::new(), 0);
-        while steps < STEPS
+        while steps < STEPS + STEPS * self.credit / SLICE
             && let Some((is_walk, _, name, horizon)) = open.pop_first()
         {
             let search = self.searches.get_mut(&name).expect("it was just listed");
@@ -310,7 +323,10 @@ impl Timekeeper {
             self.place_rest(survey, queue, rest);
             return None;
         }
-        *spent += due.len();
+        match self.credit.checked_sub(due.len()) {
+            Some(left) => (self.credit, *spent) = (left, *spent - LOOK),
+            None => *spent += due.len(),
+        }
         let mut commit = Commit::new().under(deed.value.key(), deed.version);
         if is_held {
             commit = commit.preserving(copy.first_shard, &queue[..keys::group_len(&queue)]);

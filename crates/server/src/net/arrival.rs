@@ -9,15 +9,14 @@ use parking_lot::Mutex;
 use shardroot_store::{Charge, Memory, Use};
 use tokio::time::{Instant, timeout_at};
 
-use super::room::{ORDINARY, PATIENCE};
+use super::room::{ORDINARY, slow_from};
 
 /// What one stream's latest message has of [`Use::Arrivals`]. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Arrival {
     /// `None` if the node had no store, so that the stream takes no commit.
     memory: Option<Memory>,
-    /// With when the message is due. One that has not come by then gives its room back until it has,
-    /// so a slow sender holds up no other.
+    /// With when it got that. A slow message gives its room back until it has come, so that it holds up no other.
     room: Arc<Mutex<Option<(Charge, Instant)>>>,
 }
 
@@ -31,15 +30,22 @@ impl Arrival {
         self.end();
         if let Some(memory) = self.memory.as_ref().filter(|_| length > ORDINARY) {
             let charge = memory.charge(Use::Arrivals, length as u64).await;
-            *self.room.lock() = Some((charge, Instant::now() + PATIENCE));
+            *self.room.lock() = Some((charge, Instant::now()));
         }
     }
 
-    /// Waits for `more` of the message.
-    pub(super) async fn during<F: Future>(this: Option<&Self>, more: F) -> F::Output {
+    /// Waits for `more` of a message that lacks `remaining` bytes.
+    pub(super) async fn during<F: Future>(
+        this: Option<&Self>,
+        remaining: usize,
+        more: F,
+    ) -> F::Output {
         let mut more = pin!(more);
-        let due =
-            |this: &Self| this.room.lock().as_ref().filter(|it| it.0.bytes() > 0).map(|it| it.1);
+        let due = |this: &Self| {
+            let room = this.room.lock();
+            let (charge, since) = room.as_ref().filter(|it| it.0.bytes() > 0)?;
+            Some(slow_from(*since, (charge.bytes() as usize).saturating_sub(remaining)))
+        };
         if let Some((this, due)) = this.and_then(|this| Some((this, due(this)?))) {
             match timeout_at(due, &mut more).await {
                 Ok(more) => return more,

@@ -107,7 +107,7 @@ impl Meter {
             let frame = match &mut self.held {
                 Some(held) => {
                     let more = held.await_more(self.remaining, self.body.frame());
-                    Box::pin(Arrival::during(self.arrival.as_ref(), more)).await?
+                    Box::pin(Arrival::during(self.arrival.as_ref(), self.remaining, more)).await?
                 }
                 None => self.body.frame().await,
             };
@@ -142,7 +142,7 @@ impl Meter {
                 arrival.begin(length).await;
             }
             let room = self.rooms.reserve(length, &self.holders);
-            self.held = Some(Box::pin(Arrival::during(self.arrival.as_ref(), room)).await?);
+            self.held = Some(Box::pin(Arrival::during(self.arrival.as_ref(), length, room)).await?);
         }
         Ok(())
     }

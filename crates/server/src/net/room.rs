@@ -22,7 +22,7 @@ const LEAST_RATE: f64 = (16 << 10) as f64;
 /// A message that has held room for `PATIENCE`, and since come at fewer bytes a second, is slow.
 const SLOW_RATE: f64 = (4 << 20) as f64;
 /// How long to wait before asking again whether to give way.
-pub(super) const PATIENCE: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_millis(250);
 
 pub(super) struct Rooms {
     main: Arc<Room>,
@@ -53,6 +53,11 @@ pub(super) struct Held {
     slow_seat: Option<OwnedSemaphorePermit>,
     since: Instant,
     _holder: Counted,
+}
+
+/// When a message that has had room `since` then, and of which so much was `received`, counts as slow.
+pub(super) fn slow_from(since: Instant, received: usize) -> Instant {
+    since + PATIENCE + Duration::from_secs_f64(received as f64 / SLOW_RATE)
 }
 
 impl Rooms {
@@ -103,7 +108,7 @@ impl Held {
         more: F,
     ) -> Result<F::Output, Status> {
         let received = self.bytes.num_permits().saturating_sub(remaining);
-        let mut due = self.since + PATIENCE + Duration::from_secs_f64(received as f64 / SLOW_RATE);
+        let mut due = slow_from(self.since, received);
         let (mut more, asked) = (pin!(more), Instant::now());
         loop {
             if let Ok(more) = timeout_at(due, &mut more).await {

@@ -24,7 +24,7 @@ const MIXED_FOR: Duration = Duration::from_millis(500);
 /// One stream's.
 pub(crate) struct Usher {
     share: Share,
-    /// The name in its last identity.
+    /// The name in its last identity. As a slice it would keep that whole message.
     client: Bytes,
     mixed_until: Instant,
     /// It has lately had a commit that must not be refused.
@@ -104,7 +104,9 @@ impl Usher {
             // name counts as another in each range.
             if let Some((client, is_callers_own)) = identity {
                 is_patient |= is_callers_own || client != self.client;
-                self.client = client;
+                if client != self.client {
+                    self.client = Bytes::copy_from_slice(&client);
+                }
             }
             (self.share.0.shares.group_id(&group), bytes as u64)
         }));

@@ -27,7 +27,10 @@ use super::resolve::{Earlier, Need, Request, Stop};
 use crate::commit::split_number;
 use crate::format::entry::{LoggedOp, take_varint};
 use crate::table::Moment;
-use crate::{Cause, CommitError, Condition, DEEDS_SHARD, Expect, Op, Scan, Seq, ShardId};
+use crate::{Cause, CommitError, Condition, DEEDS_SHARD, Expect, Op, Page, Scan, Seq, ShardId};
+
+/// So many of the timers that one commit has set are read first, to learn whether any is left.
+const GLANCE: usize = 4;
 
 /// What a commit's timers depend on.
 #[derive(Clone, Copy)]
@@ -92,8 +95,9 @@ impl Request {
     }
 
     /// Whether timers concern it. An expiry that deletes its keys' marks has seen to those itself.
-    fn has_lives(&self) -> bool {
-        let has_marks = || self.ops.ops().filter_map(|it| it.1.key_written()).any(index::is_mark);
+    /// Its `ops` are passed in, since resolving it may take them.
+    fn has_lives(&self, ops: &Encoded) -> bool {
+        let has_marks = || ops.ops().filter_map(|it| it.1.key_written()).any(index::is_mark);
         self.deed().is_some() && !(self.conditions.len() > 1 && has_marks())
     }
 
@@ -103,7 +107,7 @@ impl Request {
 
     /// For each key, what [`marks`](Self::marks) reads in turn until one is absent.
     pub fn marks_read(&self) -> impl Iterator<Item = (ShardId, [Bytes; 3])> {
-        let keys = self.has_lives().then(|| self.keys_timed()).into_iter().flatten();
+        let keys = self.has_lives(&self.ops).then(|| self.keys_timed()).into_iter().flatten();
         keys.filter_map(|(shard, key, _)| {
             let copy = Pieces::of(key)?.copy;
             Some((shard, [index::flag(copy), Class::of(key)?.flag(copy), index::mark(key)?.into()]))
@@ -113,7 +117,7 @@ impl Request {
     /// Looks for the marks of its keys.
     pub fn marks(&self, timing: Timing, earlier: &mut impl Earlier) -> Result<Marks, Stop> {
         let (mut marks, mut flags, mut on_copy) = (Marks::default(), Flags::default(), None);
-        let Some(now) = timing.now.filter(|_| self.has_lives()) else { return Ok(marks) };
+        let Some(now) = timing.now.filter(|_| self.has_lives(&self.ops)) else { return Ok(marks) };
         for (shard, key, is_used) in self.keys_timed() {
             let Some(due) = flags.due_of(shard, key, earlier)? else { continue };
             marks.are_any = true;
@@ -273,7 +277,7 @@ pub(super) fn amend(
         };
     }
     let is_expiry = !ended.is_empty();
-    let lives = match request.has_lives() {
+    let lives = match request.has_lives(logged) {
         true => follow(&ops, (request, logged.ahead), (layout, seq, indexes), earlier)?,
         false => BTreeMap::new(),
     };
@@ -510,13 +514,15 @@ fn hints(
     for timers in Vec::from_iter(ended).chunk_by(|left, right| hint(left) == hint(right)) {
         let (hint, timer) = (hint(timers[0]), timers[0]);
         // They end from the first on, so the last is found at once.
-        let all = Scan::prefix(shard, hint.first.setting(timer)).reverse().limit(timers.len());
+        let all = Scan::prefix(shard, hint.first.setting(timer)).reverse();
+        let is_ended = |page: &Page| page.entries.iter().all(|it| ended.contains(&it.key[..]));
+        let mut scan = || match earlier.scan(&all.clone().limit(timers.len().min(GLANCE)))? {
+            page if timers.len() <= GLANCE || page.cursor.is_none() || !is_ended(&page) => Ok(page),
+            _ => earlier.scan(&all.clone().limit(timers.len())),
+        };
         let is_last = !hint.is_named
-            || match earlier.scan(&all) {
-                Ok(page) => {
-                    page.cursor.is_none()
-                        && page.entries.iter().all(|it| ended.contains(&it.key[..]))
-                }
+            || match scan() {
+                Ok(page) => page.cursor.is_none() && is_ended(&page),
                 // A hint too many does no harm, and damage here must not stop another shard's delete.
                 Err(Stop::Failed(_)) => false,
                 Err(stop) => return Err(stop),

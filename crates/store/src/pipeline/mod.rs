@@ -64,7 +64,7 @@ pub(crate) use recent::Recent;
 pub(crate) use state::{Role, State};
 
 use self::order::{Errands, LongErrands, Sequencer};
-use self::show::Shown;
+use self::show::{Shown, Unshown};
 use self::state::Task;
 use crate::catalog::Overview;
 use crate::checkpoint::Checkpointer;
@@ -110,8 +110,8 @@ pub(crate) struct Flight {
     batch: Arc<Batch>,
     /// It was ordered here. Otherwise it came from a leader, with a root to check.
     own: bool,
-    /// From `write` until `record`: the batch without its root, by which the order stage knows it.
-    unsealed: Option<Arc<Batch>>,
+    /// Until `record`.
+    unshown: Option<Arc<Unshown>>,
     /// From `write` on: where its parts are.
     placed: Vec<Placed>,
     /// An uncarried part lies in a file whose name is not yet durable.

@@ -23,6 +23,10 @@ use crate::{DEEDS_SHARD, Seq, ShardId};
 /// The state of this many shards fits in a core's nearest cache.
 pub(super) const PREFETCHED: usize = 32;
 
+/// A batch that the trees may lack, as the order stage knows it. Once it is sealed, that takes its place
+/// here, so that a large one is not in memory twice.
+pub(super) type Unshown = Mutex<Arc<Batch>>;
+
 pub(super) struct Shown {
     /// For each shard, the last `seq` that its tree was given in this run.
     seqs: Box<[Mutex<Seq>]>,

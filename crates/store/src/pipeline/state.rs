@@ -12,6 +12,7 @@ use super::admit::{Load, Pending, Queue};
 use super::batching::{self, Batching, UnderWay};
 use super::finish::Replies;
 use super::line_ends::LineState;
+use super::show::Unshown;
 use super::syncs::{Syncs, Turn};
 use super::{Flight, Peers, joined};
 use crate::env::Pool;
@@ -133,7 +134,7 @@ pub(crate) struct State {
     pub commit_index: u64,
     pub saved_index: u64,
     /// The recorded batches that the trees may lack, each with its index. None of them is saved.
-    pub(super) unshown: VecDeque<(u64, Arc<Batch>)>,
+    pub(super) unshown: VecDeque<(u64, Arc<Unshown>)>,
     tickets: u64,
     pub confirmed: u64,
     /// A leader has said that more was returned.
@@ -211,7 +212,7 @@ impl State {
         }
         // Also after a failure, since a rollback expects the trees to have all that it keeps.
         if !self.unshown.is_empty() && self.claim(Stage::Show) {
-            return Some(Task::Show(self.unshown[0].1.clone()));
+            return Some(Task::Show(self.unshown[0].1.lock().clone()));
         }
         if !self.waiting(Stage::Mark).is_empty() && self.claim(Stage::Mark) {
             return Some(Task::Mark(self.waiting(Stage::Mark).drain(..).collect()));

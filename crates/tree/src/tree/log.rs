@@ -31,7 +31,7 @@ pub(super) struct Log {
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
-    /// The `seq` of each range delete.
+    /// The `seq` of each range delete, and of each expiry, which a flush may make one of.
     range_deletes: Vec<Seq>,
 }
 
@@ -202,7 +202,9 @@ impl Log {
         self.last_seq = entry.seq;
         let note = |&op: &LoggedOp<'_>| {
             match op {
-                LoggedOp::DeleteRange { .. } => self.range_deletes.push(entry.seq),
+                LoggedOp::DeleteRange { .. } | LoggedOp::Expire { .. } => {
+                    self.range_deletes.push(entry.seq)
+                }
                 LoggedOp::Put { version: Some(_), .. } => self.has_earlier_versions = true,
                 _ => {}
             }

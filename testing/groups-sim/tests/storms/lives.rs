@@ -278,6 +278,53 @@ fn a_late_timer_holds_up_only_its_key_and_a_stale_read_leaves_that_out() {
     assert_eq!(Vec::from_iter(page.entries.into_iter().map(|it| it.value)), ["b", "e", "f"]);
 }
 
+/// Bug 1906. The order stage read each key's mark again, and deleted it twice.
+#[test]
+fn the_store_adds_nothing_to_a_timekeepers_commit_but_the_end_of_its_hint() {
+    let mut scene = Scene::new();
+    let set = |all: Commit, nth| all.put(1, format!("k{nth}"), "").expire_after(STEP);
+    scene.commit((0..20).fold(Commit::new(), set)).unwrap();
+    scene.tend();
+    let (store, ..) = scene.place();
+    let seq = store.head().seq;
+    scene.storm.world.run_for(STEP + Duration::from_secs(1));
+    scene.tend();
+    let observer = Observer::of_saved(&store, <_>::default()).unwrap();
+    let mut feed = observer.feed(Cursor::at(store.info(), seq), &[]).unwrap();
+    let ops: usize = feed.advance(1 << 20).unwrap().iter().map(|it| it.ops.len()).sum();
+    assert_eq!(ops, 3 * 20 + 1);
+    scene.check_index();
+}
+
+/// However long a slice waits behind callers' commits, the next ends as many timers as those have set.
+#[test]
+fn a_slice_keeps_pace_with_the_timers_that_were_set_since_the_last() {
+    for (groups, each) in [(2000, 1), (1, 2000)] {
+        let mut scene = Scene::new();
+        let ((store, _, seat), first) = (scene.place(), Position::of(&scene.group.name).0);
+        let set = |prefix: &str| {
+            let mut all = Commit::new().under(seat.deed.clone(), seat.tenure);
+            for nth in 0..groups {
+                let put =
+                    |all: Commit, n| all.put(0, format!("{prefix}{n}"), "").expire_after(STEP);
+                let mut commit = (0..each).fold(Commit::new(), put);
+                let group = (&Group::new(format!("u{nth}")), Position(first - 1 - nth));
+                Translator::default().commit(group, Some(&seat), &mut commit).unwrap();
+                all.ops.extend(commit.ops);
+            }
+            store.commit(all).unwrap();
+        };
+        set("old");
+        scene.tend();
+        scene.storm.world.run_for(STEP + Duration::from_secs(1));
+        set("new");
+        let (store, survey, _) = scene.place();
+        let slice = scene.keeper.tend(&store, &survey, true);
+        let deletes: usize = slice.into_iter().map(|it| it.unwrap().commit.ops.len()).sum();
+        assert_eq!(deletes, 3 * 2000, "{groups} groups");
+    }
+}
+
 /// Bugs 1772 and 1820.
 #[test]
 fn a_timekeeper_keeps_only_what_is_due_soon_and_finds_that_in_one_slice_after_a_move() {
