@@ -1,6 +1,6 @@
 # 1871. Expiries of many lanes pass the memory bound
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Trigger.** A job trims each of 1.5 million lanes with the documented `expire` operation, 2,000 in a commit, through `apply`. No fault. The node has 128 MiB and 64 shards.
@@ -9,10 +9,10 @@ Found by: the tester of the core
 
 It can last. Once, by hand, two million lanes were first filled with one message of 150 bytes each, and then each got an `expire` that took nothing. The node rested at 619 MiB, and after a clean restart it peaked at 608 with no load and held 325. By reading, `is_due` in `tree/sweep.rs` sweeps no run in which the floors hide nothing.
 
-**Cause.** By reading, and not profiled. Each lane's `expire` leaves a floor of its own. While it is in a log, `LogFloors` counts it. A flush moves it to `Contents::floors` in `crates/tree/src/tree/expiry.rs`, which I found nothing to count, and frees the budget for more. It stays there until a sweep of the whole shard, and `Arc::make_mut` copies the shard's whole map for each change that meets a sharer.
+**Cause.** Each lane's `expire` left a floor of its own, which stayed in memory and in every manifest until its whole shard was merged. Nothing counted those, and nothing merged a shard whose floors hid nothing.
 
-**Fix** (not tried). Count a set's floors in the budget, so that commits wait for the sweep. Or turn an `expire` with no `*` into a range delete.
+**Fix.** Beyond four floors in a shard, a flush writes an expiry with no `*` as a range delete. In a log it weighs as one does. Floors that no range can stand for are counted, and once they would take a quarter of `--memory`, each shard that gains more than its share is merged whole. Roots and formats are unchanged. Commits do not wait for those merges, beyond what they do for any that are late.
 
-**Elsewhere.** By reading, many groups that each have a retention rule raise one floor each.
+**Test.** `crates/store/tests/maintenance/floors.rs`. The script now peaks at 117 MiB of 256. With only the range deletes it peaked at 289, since a flush's ranges took ten times the log that they came from.
 
-**Test.** `promise/expiries-of-many-lanes-pass-the-memory-bound`, which is expected to fail.
+**Cost.** Whole merges, in a store with very many patterns that have a `*`. That was not timed.

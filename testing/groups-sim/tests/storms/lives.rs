@@ -317,10 +317,17 @@ fn a_slice_keeps_pace_with_the_timers_that_were_set_since_the_last() {
         set("old");
         scene.tend();
         scene.storm.world.run_for(STEP + Duration::from_secs(1));
-        set("new");
-        let (store, survey, _) = scene.place();
-        let slice = scene.keeper.tend(&store, &survey, true);
-        let deletes: usize = slice.into_iter().map(|it| it.unwrap().commit.ops.len()).sum();
+        let (survey, mut deletes) = (scene.place().1, 0);
+        for _ in 0..2 {
+            let slice = scene.keeper.tend(&store, &survey, true).into_iter().map(Result::unwrap);
+            let slice = Vec::from_iter(slice.map(|it| (it, true)));
+            for (expiry, _) in &slice {
+                deletes += expiry.commit.ops.len();
+                store.commit(expiry.commit.clone()).unwrap();
+            }
+            scene.keeper.settle(&survey, slice);
+            set("new");
+        }
         assert_eq!(deletes, 3 * 2000, "{groups} groups");
     }
 }
