@@ -960,7 +960,7 @@ so a bug that touches two areas stands under only one.
 - [1808](1808-mended-install-never-creates-its-pool.md) A first install that `helm upgrade` mends never creates its pool
 - [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
 
-## The cluster's control (104)
+## The cluster's control (105)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
 - [28](028-reversed-replace-says-done.md) `cluster replace NEW OLD` exited 0
@@ -1066,8 +1066,9 @@ so a bug that touches two areas stands under only one.
 - [1922](1922-status-blames-a-sound-disk-for-a-lease.md) `cluster status` blamed a sound disk when a lease had ended
 - [1930](1930-old-lone-disk-of-a-grown-partition-serves-beside-a-catalogue.md) A lone disk from before `add-catalogue` serves old data and saves a commit that is lost, beside a catalogue that is up, if its partition has since grown
 - [1945](1945-catalogues-leader-gives-way-for-being-slow.md) The catalogue's leader gave way to complaints, though it could be reached
+- [1985](1985-idle-partitions-change-leaders.md) Idle partitions changed leaders on crowded hosts
 
-## Replication (63)
+## Replication (64)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
 - [48](048-full-disks-lose-the-leader.md) Three copies on full disks lost their leader for good
@@ -1132,6 +1133,7 @@ so a bug that touches two areas stands under only one.
 - [1948](1948-leader-that-falls-sick-after-a-follower-keeps-its-place.md) After a follower's slow spell, a light partition's sick leader kept its place
 - [1960](1960-failover-through-tunnels-takes-a-second.md) Through tunnels, a failover from a paused leader took a second
 - [1961](1961-old-followers-complaint-counts-as-one-caller.md) A complaint through a follower of 0.6.0 counted as one caller
+- [1983](1983-commits-wait-for-a-rationed-follower.md) After a cut that reached one follower first, commits waited for a rationed replay
 
 ## Memory and overload (23)
 

@@ -318,4 +318,5 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1959 | the same | After that, ten leaders on one starved machine lost their leases beside a catalogue with no leader, and commits waited 13 s |
 | 1962 | the tester of the fixes | A node wrote two tables of a shard 8 to 20 s after its last commit, probably for a late flush. By reading, reads may also starve while commits keep catching up on a slow disk |
 | 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
+| 1986 | [light partitions](../replication/light-partitions.md#a-wrong-guess-the-bar-needs-no-limit) | `sick_nodes.py --rate 1000` failed `death` and `starvation` on its reads' p99, on shared cores. In a second pair of runs this release passed both and 0.6.0 failed both. With no fault that p99 went from 1.1 to 10 ms between seconds, where the script allows a factor of two. It needs quiet cores |
 | 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |

@@ -20,7 +20,7 @@ pub struct MemberArgs {
     advertise: Option<String>,
     /// The most to gain on a peer each second, when fetching what is lacking or damaged. A follower that
     /// replays this node's history gains on it at a quarter of this. Both slow to as little as a
-    /// quarter while they hold up commits [default: 512MiB]
+    /// quarter while they hold up commits. A replay that commits wait for has no limit [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     fetch_rate: Option<Size>,
     /// Keep each partition's leader in this zone, while its node there is sound. Give every node the

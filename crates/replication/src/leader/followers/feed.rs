@@ -265,8 +265,8 @@ impl Feed {
         node.raft.mut_store().lent.clear();
     }
 
-    /// Sends all that may go now, or has a job read it at the pace of `gear`.
-    pub fn advance(&mut self, node: &mut Node, limit: Limit, gear: u32) {
+    /// Sends all that may go now, or has a job read it at the pace of any `gear`.
+    pub fn advance(&mut self, node: &mut Node, limit: Limit, gear: Option<u32>) {
         if node.now < self.next_lump {
             return;
         }
@@ -286,12 +286,16 @@ impl Feed {
         allowances.filter_map(Allowance::due).chain([self.next_lump]).filter(|&due| due > now).min()
     }
 
-    fn read_history(&mut self, node: &mut Node, next: u64, gear: u32) {
+    fn read_history(&mut self, node: &mut Node, next: u64, gear: Option<u32>) {
         if next <= node.members.seed_index || node.position(next - 1).is_none() {
             return self.set_verdict(node, Verdict::Behind);
         }
         let (now, grown) = (node.now, node.raft.store().grown);
-        let rate = node.config.replay_rate / u64::from(TOP_GEAR) * u64::from(gear);
+        let rate =
+            node.config.replay_rate / u64::from(TOP_GEAR) * u64::from(gear.unwrap_or(TOP_GEAR));
+        if gear.is_none() {
+            self.allowance = Allowance::default();
+        }
         let is_busy = self.reading || now < self.rest_until;
         if is_busy || !self.allowance.is_left(now, grown, rate) {
             return;

@@ -308,8 +308,19 @@ impl Followers {
     }
 
     pub fn feed(&mut self, node: &mut Node) {
-        let gear = self.gear();
-        self.feeds().for_each(|(_, feed, limit)| feed.advance(node, limit, gear));
+        let (gear, is_stalled) = (self.gear(), self.is_quorum_behind(node));
+        for (id, feed, limit) in self.feeds() {
+            let is_awaited = is_stalled && node.members.votes(id);
+            feed.advance(node, limit, (!is_awaited).then_some(gear));
+        }
+    }
+
+    /// Whether no commit can be saved until a voter has been fed from history. A ration would then
+    /// only make the commits wait longer.
+    fn is_quorum_behind(&self, node: &Node) -> bool {
+        let is_near =
+            |id| self.is_following(node, id) && !node.raft.store().is_old(node.matched(id) + 1);
+        !node.members.is_quorum(|id| id == node.me() || is_near(id))
     }
 
     /// Sends on the `entries` that a job has read, from `start` on.
