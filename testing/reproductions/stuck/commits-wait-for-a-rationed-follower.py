@@ -16,9 +16,8 @@ import sys
 import threading
 import time
 
-from shardroot import Client, Commit
-
 from rig import TMP, Cluster, need, run, spawn, system, verdict_now
+from shardroot import Client, Commit
 
 GID, VALUE = 61000, base64.b64encode(os.urandom(75_000))
 

@@ -12,9 +12,9 @@ import threading
 import time
 
 from pools import Pool
-from shardroot import Client, Commit
 
 from rig import TMP, need, verdict_now
+from shardroot import Client, Commit
 
 
 def withhold() -> None:
