@@ -10,6 +10,6 @@ With programs that crowd all nodes alike it had none.
 
 **Fix.** None was needed by the time that it had a script: [the nodes' own upkeep is no longer use](../replication/light-partitions.md#use). There were no elections in 2 of 2 runs.
 
-**Test.** `stuck/idle-partitions-change-leaders`, and the simulation's tests of light partitions.
+**Test.** `stuck/idle-partitions-change-leaders`, and `a_sound_partition_sends_few_probes_and_an_idle_one_none` in the simulation.
 
 **Cost.** None. A partition that is in use still leaves such a machine, as the manual promises. That is lead 1957.

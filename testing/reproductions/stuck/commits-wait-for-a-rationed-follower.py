@@ -11,6 +11,7 @@ from isolation import isolate
 isolate(network=True)
 
 import base64
+import itertools
 import os
 import sys
 import threading
@@ -71,6 +72,6 @@ began = time.monotonic()
 cluster.kill(second if "returns" in sys.argv else leader)
 time.sleep(6)
 times = [began, *(it for it in saved if it > began), time.monotonic()]
-longest = max(b - a for a, b in zip(times, times[1:], strict=False))
+longest = max(b - a for a, b in itertools.pairwise(times))
 limit = 2 if "returns" in sys.argv else 1
 verdict_now(longest < limit, f"after {backlog:.0f} MB, no commit was saved for {longest:.2f} s")
