@@ -212,7 +212,11 @@ impl Attempt<'_> {
             None => snapshot.catalog().overview.replicated && history::start(&snapshot)? > 0,
         };
         let none = Image::empty(snapshot.info());
-        let was_compacted = image.unwrap_or(&none).is_compacted_in(snapshot.catalog());
+        // Release 0.6.0 noted a compaction in its image, but kept the old values' packs.
+        let has_repacked =
+            !is_of_level_six(&snapshot) || last.as_ref().is_some_and(|it| it.is_of_level_six);
+        let was_compacted =
+            image.filter(|_| has_repacked).unwrap_or(&none).is_compacted_in(snapshot.catalog());
         let last_full = match &last {
             Some(last) if noted.is_some() && last.number == numbers.newest() => last.last_full(),
             _ => numbers.last_full(place),
@@ -322,6 +326,7 @@ impl Attempt<'_> {
         };
         let mut record = Record {
             version,
+            is_of_level_six: is_of_level_six(snapshot),
             number,
             info: image.info(),
             head: image.head(),
@@ -486,4 +491,8 @@ impl Made {
         let from_seq = record.first_seq(&numbers.kept);
         Self { number: record.number, head: record.head, bytes_copied, from_seq }
     }
+}
+
+fn is_of_level_six(snapshot: &Snapshot) -> bool {
+    snapshot.levels().level >= store::Level::SIX
 }

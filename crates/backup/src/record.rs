@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardroot_store::catalog::Landmark;
-use shardroot_store::format::{Label, Versioned, is_readable, seal, unseal};
+use shardroot_store::format::{Label, VERSION, Versioned, is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
@@ -28,6 +28,10 @@ const MAGIC: &str = "shardroot backup";
 const ENCRYPTED: &[u8] = &[0];
 /// What is left of a pruned record. It keeps the number taken, and unlike a removal it is durable.
 pub const PRUNED: &[u8] = b"pruned\n";
+/// The version that a record [names](Record::is_of_level_six) in place of 5. It has the same shape.
+const LEVEL_SIX: u32 = 6;
+const _: () =
+    assert!(VERSION < LEVEL_SIX, "the next format's number is 7, or it replaces this one");
 /// Shards in a page of the index.
 const PAGE_SHARDS: ShardId = 64;
 
@@ -37,6 +41,9 @@ pub struct Record {
     /// The format of this record and of its image.
     #[serde(skip)]
     pub version: u32,
+    /// Its store was at level 6. Release 0.6.0 would let the indexes of that go stale, so it must refuse it.
+    #[serde(skip)]
+    pub is_of_level_six: bool,
     pub number: u64,
     pub info: Info,
     pub head: Head,
@@ -209,8 +216,10 @@ impl Record {
         let bytes = place.get(&name(number))?;
         let damaged = || Error::damaged(name(number), "it is not a whole record");
         let unsealed: Option<(&str, u32, &[u8])> = unseal(&bytes);
-        let (_, version, body) =
+        let (_, named, body) =
             unsealed.filter(|&(magic, ..)| magic == MAGIC).ok_or_else(damaged)?;
+        let is_of_level_six = named == LEVEL_SIX;
+        let version = if is_of_level_six { 5 } else { named };
         if !is_readable(version) {
             let file = name(number).into();
             return Err(shardroot_store::Error::Version { file, found: version }.into());
@@ -219,24 +228,21 @@ impl Record {
             (Some(_), false) => return Err(place.mismatch()),
             (encrypted, _) => bytes.slice_ref(encrypted.unwrap_or(body)),
         };
-        let body = place.decrypt(&site(number, version), body)?.ok_or_else(damaged)?;
+        let body = place.decrypt(&site(number, named), body)?.ok_or_else(damaged)?;
         let record = Self::take_as(version, &body).and_then(|(record, rest)| {
             // Format 4 has something else there, which is no longer used.
             let landmark = if version < 5 { None } else { postcard::from_bytes(rest).ok()? };
-            Some(Self { version, landmark, ..record })
+            Some(Self { version, is_of_level_six, landmark, ..record })
         });
         record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
     }
 
     pub fn encode(&self, place: &Place) -> Result<Bytes> {
         assert!(self.version >= 4, "an earlier format has another shape");
+        let named = if self.is_of_level_six { LEVEL_SIX } else { self.version };
         let mut body = if place.is_encrypted() { ENCRYPTED.to_vec() } else { Vec::new() };
-        place.encrypt(
-            &site(self.number, self.version),
-            &serialized(&(self, self.landmark)),
-            &mut body,
-        )?;
-        Ok(seal(&(MAGIC, self.version, body)).into())
+        place.encrypt(&site(self.number, named), &serialized(&(self, self.landmark)), &mut body)?;
+        Ok(seal(&(MAGIC, named, body)).into())
     }
 
     /// How its line began. Without a trailer, one that `follows_another` may have begun just then.

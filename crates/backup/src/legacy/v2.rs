@@ -57,6 +57,7 @@ impl Upgrade<record::Record> for Record {
             volume.map(|(device, path)| owner::Volume { device, path, disk: self.disk.flatten() });
         record::Record {
             version: 2,
+            is_of_level_six: false,
             number: self.number,
             info: self.info,
             head: self.head,
