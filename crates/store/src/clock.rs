@@ -3,7 +3,7 @@
 //! Each batch has the time at which it was ordered, and a copy counts on from the last that it has
 //! heard of, by its monotonic clock. So since any batch in its log it has counted no more than has
 //! really passed, and no timer of that batch is early. For that it must go *back* when a new leader
-//! has lost time. Between batches, copies with the same log tell each other what they have counted.
+//! has lost time. Between batches, a copy tells what it has counted to those whose logs it holds.
 //!
 //! It stands at 0 until the first timer, and costs nothing until then.
 
@@ -109,13 +109,14 @@ impl Clock {
         Moment { time: at.saturating_add_signed(offset).max(1), at }
     }
 
-    /// Says that the log now ends at `seq`, and gives the batch's [`Summary::elapsed`].
-    pub fn end(&self, moment: Moment, seq: Seq, is_needed: bool) -> u64 {
+    /// Says that the log now ends at `seq`, and gives the batch's [`Summary::elapsed`]. That has a `line`
+    /// if it has commits.
+    pub fn end(&self, moment: Moment, (seq, line): (Seq, Option<u64>), is_needed: bool) -> u64 {
         let mut last = self.last.lock();
         let runs = is_needed || self.offset.load(SeqCst) != STOPPED;
         let elapsed = if runs { moment.time } else { 0 };
         self.set(elapsed, moment.at);
-        (last.seq, last.line) = (Some(seq), 0);
+        (last.seq, last.line) = (Some(seq), line.unwrap_or(last.line));
         elapsed
     }
 
@@ -133,9 +134,10 @@ impl Clock {
     }
 
     /// Says that the batches after `seq` are gone. It had counted no more than was right for the others.
-    pub fn rewind(&self, seq: Seq) {
+    /// That commit's `line` is needed only if it is not saved.
+    pub fn rewind(&self, seq: Seq, line: Option<u64>) {
         let mut last = self.last.lock();
-        (last.seq, last.line) = (Some(seq), 0);
+        (last.seq, last.line) = (Some(seq), line.unwrap_or(0));
     }
 
     /// Its time, for a copy with the same log. `saved` is the last saved commit and its line.
@@ -150,7 +152,10 @@ impl Clock {
     pub fn hear(&self, Time { micros, seq, line }: Time, is_leaders: bool, saved: (Seq, u64)) {
         let mut last = self.last.lock();
         let is_news = self.now().is_some_and(|now| is_leaders || micros > now);
-        if is_news && last.end(saved) == Some((seq, line)) {
+        // A longer log of the same line has every batch of this one. A leader's is on its way.
+        let covers =
+            |own: (Seq, u64)| own == (seq, line) || (!is_leaders && own.1 == line && own.0 < seq);
+        if is_news && last.end(saved).is_some_and(covers) {
             self.go_by(&mut last, micros);
         }
     }
@@ -180,4 +185,19 @@ impl Clock {
     fn ticks(&self) -> u64 {
         self.machine.monotonic().as_micros() as u64
     }
+}
+
+#[test]
+fn a_copy_whose_last_batch_came_late_takes_the_time_of_the_leader_that_could_not_save_it() {
+    let machine = crate::env::Env::os(".").clock;
+    let [leader, follower, stranger] = [(); 3].map(|()| Clock::new(machine.clone(), 1, (5, 7)));
+    for seq in [6, 7] {
+        leader.end(Moment { time: 60_000_000, ..leader.begin() }, (seq, Some(8)), true);
+    }
+    leader.end(leader.begin(), (7, None), false);
+    for (copy, line) in [(&follower, 8), (&stranger, 9)] {
+        copy.end(copy.begin(), (6, Some(line)), true);
+        copy.hear(leader.tell((5, 7)).unwrap(), false, (5, 7));
+    }
+    assert!(follower.now() >= Some(60_000_000) && stranger.now() < Some(60_000_000));
 }

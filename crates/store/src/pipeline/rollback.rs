@@ -105,7 +105,8 @@ impl Pipeline {
         self.shared.logs.roll_back(shards, last.head.seq, parts);
         self.hash_tree.write().update(roots);
         self.sequencer.lock().rewind(last);
-        self.shared.clock.rewind(last.head.seq);
+        let last_commits = unsaved.iter().rfind(|it| it.summary.commits > 0);
+        self.shared.clock.rewind(last.head.seq, last_commits.map(|it| it.summary.line));
         self.shared.new_timers.rewind(last.head.seq);
     }
 }
