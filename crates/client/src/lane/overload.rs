@@ -68,6 +68,11 @@ pub(super) struct Overload {
     /// The length of the last period, if it was a long wait for answers. One alone is an outage, and
     /// several in a row are the node's pace.
     gap: Option<Duration>,
+    /// The periods in a row that it has spent at that limit, and the least wait in them.
+    resting: (u32, Duration),
+    /// The least wait, once a rest has shown that it is not this lane's doing. A node that is far away
+    /// or syncs slowly needs that long's worth in flight, and more for its answers to grow.
+    pace: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +88,7 @@ struct Period {
     answered: usize,
     /// How long the lane was empty.
     idle: Duration,
+    least_wait: Duration,
     turned_away: bool,
 }
 
@@ -93,6 +99,7 @@ impl Period {
             peak: Backlog::default(),
             answered: 0,
             idle: Duration::ZERO,
+            least_wait: Duration::MAX,
             turned_away: false,
         }
     }
@@ -111,13 +118,16 @@ impl Overload {
             heard: now,
             least_limit: None,
             gap: None,
+            resting: (0, Duration::MAX),
+            pace: None,
         }
     }
 
     /// The cost that the lane may hold, if it is overloaded.
     pub fn limit(&self, now: Instant) -> Option<usize> {
         let least_limit = self.least_limit.filter(|_| !self.has_lapsed(now))?;
-        Some(least_limit.max(self.capacity()))
+        let periods = self.pace.map_or(1.0, |it| (1.5 * it.div_duration_f64(PERIOD)).max(1.0));
+        Some(least_limit.max((self.capacity() as f64 * periods) as usize))
     }
 
     /// The cost that a period would have answered if the lane were never empty.
@@ -140,6 +150,7 @@ impl Overload {
         period.peak.cost = period.peak.cost.max(answered.backlog.cost);
         period.answered += answered.cost;
         period.idle += (now - self.heard).saturating_sub(answered.longest_wait);
+        period.least_wait = period.least_wait.min(answered.longest_wait);
         self.heard = now;
         period.turned_away |= answered.turned_away;
         if now >= period.began + PERIOD {
@@ -148,7 +159,7 @@ impl Overload {
     }
 
     fn end_period(&mut self, longest_wait: Duration, now: Instant) {
-        let Period { began, peak, answered, idle, turned_away } =
+        let Period { began, peak, answered, idle, least_wait, turned_away } =
             std::mem::replace(&mut self.period, Period::new(now));
         let spare = idle.div_duration_f64(now - began);
         let turned_away = turned_away && spare < SPARE;
@@ -181,6 +192,20 @@ impl Overload {
         {
             self.least_limit = self.least_limit.or(Some(1 + self.capacity() / 2));
         }
+        self.learn_pace(peak, least_wait);
+    }
+
+    fn learn_pace(&mut self, peak: Backlog, wait: Duration) {
+        let is_at = |limit: &usize| {
+            self.capacity() <= *limit && (peak.cost <= 2 * limit || peak.count <= 2)
+        };
+        // One that answers in bursts has a burst's worth in flight already.
+        self.resting = match self.least_limit.filter(is_at).filter(|_| self.gap.is_none()) {
+            Some(_) => (self.resting.0 + 1, self.resting.1.min(wait)),
+            None => (0, Duration::MAX),
+        };
+        let learned = (self.resting.0 >= SUSTAINED).then_some(self.resting.1);
+        self.pace = self.pace.or(learned).map(|it| it.min(wait)).filter(|_| self.growth > 0);
     }
 }
 
@@ -216,6 +241,15 @@ mod tests {
         offered: impl Fn(usize, usize) -> usize,
         capacity: impl Fn(usize) -> usize,
     ) -> impl Fn(Range<usize>) -> Fate {
+        run_far((haste, 0), offered, capacity)
+    }
+
+    /// No answer comes sooner than `distance`.
+    fn run_far(
+        (haste, distance): (u32, usize),
+        offered: impl Fn(usize, usize) -> usize,
+        capacity: impl Fn(usize) -> usize,
+    ) -> impl Fn(Range<usize>) -> Fate {
         let (start, ms) = (Instant::now(), |count: usize| Duration::from_millis(count as u64));
         let (mut overload, mut turned_away) = (Overload::new(haste, start), false);
         let (mut waiting, mut fates) = (VecDeque::new(), vec![Fate::default(); 30_000]);
@@ -227,7 +261,8 @@ mod tests {
             fates[now].refused = offered - taken;
             turned_away |= taken < offered;
 
-            let (count, cost) = (waiting.len(), capacity(now).min(waiting.len()));
+            let due = waiting.partition_point(|made| made + distance <= now);
+            let (count, cost) = (waiting.len(), capacity(now).min(due));
             if cost > 0 {
                 let (backlog, longest_wait) =
                     (Backlog { count, cost: count }, ms(now - waiting[0]));
@@ -330,6 +365,25 @@ mod tests {
             let capacity = |now| if (1_000..1_000 + outage).contains(&now) { 0 } else { CAPACITY };
             assert_eq!(run_with(2, |_, _| CAPACITY * 3 / 4, capacity)(0..30_000).refused, 0);
         }
+    }
+
+    #[test]
+    fn an_overload_ends_though_every_answer_takes_over_a_period() {
+        for distance in [300, 500, 900] {
+            let slow = |now| {
+                if (1_000..6_000).contains(&now) { usize::from(now % 4 == 0) } else { CAPACITY }
+            };
+            let fate = run_far((2, distance), |_, _| 4, slow);
+            assert!(fate(0..10_000).refused > 0, "{distance} ms");
+            assert_eq!(fate(26_000..30_000).refused, 0, "{distance} ms");
+        }
+    }
+
+    #[test]
+    fn a_far_node_that_stays_overloaded_is_kept_busy_and_its_waits_stay_short() {
+        let fate = run_far((1, 400), |_, _| 2 * CAPACITY, |_| CAPACITY);
+        let Fate { answered, longest_wait, .. } = fate(22_000..27_000);
+        assert!(answered >= 4_900 * CAPACITY && longest_wait <= 650, "{answered} {longest_wait}");
     }
 
     #[test]
