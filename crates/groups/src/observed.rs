@@ -375,9 +375,9 @@ fn entries(
             age,
         })
     };
-    let timer = move |stored: Item| {
+    let timer = move |stored: &Item| {
         let is_wanted = |it: &Timer| group.as_ref().is_none_or(|group| it.is_in(group));
-        let Timer { lane, key, left, id } = Timer::of(&stored, now?).filter(is_wanted)?;
+        let Timer { lane, key, left, id } = Timer::of(stored, now?).filter(is_wanted)?;
         let item = Item { key, value: Bytes::new(), version: stored.version };
         Some(Entry {
             group: name(&stored.key)?,
@@ -389,5 +389,11 @@ fn entries(
         })
     };
     let entries = items(scans).filter_map(move |item| item.map(&entry).transpose());
-    Ok(items(queues).filter_map(move |item| item.map(&timer).transpose()).chain(entries))
+    let running = move |stored: Item| match timer(&stored) {
+        Some(_) if timers::has_ended(copy, &stored, |shard, key| snapshot.get(shard, key))? => {
+            Ok(None)
+        }
+        found => Ok(found),
+    };
+    Ok(items(queues).filter_map(move |item| item.and_then(&running).transpose()).chain(entries))
 }

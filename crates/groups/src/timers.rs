@@ -24,7 +24,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardroot_types::timers::index::{self, Hint};
 use shardroot_types::timers::{self, PLACE_DIGITS, QUEUE, Skew};
-use shardroot_types::{Blank, DEEDS_SHARD, Fill, Group, Item, Op, Scan};
+use shardroot_types::{
+    Blank, DEEDS_SHARD, Fill, Group, Item, Op, Result, Scan, ShardId, Versioned,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[cfg(feature = "host")]
@@ -66,6 +68,23 @@ impl Timer {
         let id = Some(xxh3_64(keys::split(&item.key)?.1.portable));
         Some(Self { lane, key, left: Duration::from_micros(left), id })
     }
+}
+
+/// Whether the stored `timer` is of an earlier life of its key, and has only yet to be dropped. `get` reads
+/// the root that has it.
+pub fn has_ended(
+    copy: Copy,
+    timer: &Item,
+    get: impl Fn(ShardId, &[u8]) -> Result<Option<Versioned>>,
+) -> Result<bool> {
+    if get(DEEDS_SHARD, &index::indexed(copy.number))?.is_some() {
+        return Ok(false);
+    }
+    let (shard, key) = place_of(copy, timer);
+    let Some((birth, due)) = index::birth(&key).zip(index::Due::of(&timer.key)) else {
+        return Ok(false);
+    };
+    Ok(get(shard, &birth)?.is_some_and(|it| due.is_before(&it.value)))
 }
 
 /// What the timers of the group `name` begin with.
@@ -201,8 +220,7 @@ fn target(timer: &Item) -> Bytes {
 }
 
 /// The same, with its shard.
-#[cfg(feature = "host")]
-fn place_of(copy: Copy, timer: &Item) -> (shardroot_types::ShardId, Bytes) {
+fn place_of(copy: Copy, timer: &Item) -> (ShardId, Bytes) {
     let key = target(timer);
     let stem = keys::split(&key).map_or(&[][..], |(_, stored)| stored.stem);
     (copy.shard_of(keys::hash(stem)), key)

@@ -84,7 +84,8 @@ impl PoolCursor {
             };
             return Err(Error::Invalid(format!("that cursor is from a feed of {whose}")));
         }
-        let has_snapshot = after.dumps && after.lanes.is_none_or(|it| Some(it) == lanes);
+        // One of 0.6.0 does not say of which lanes it had a snapshot.
+        let has_snapshot = after.dumps && after.lanes == lanes;
         if (snapshot || after.dumps) && !has_snapshot {
             return Ok(Self { dumps: true, legs: vec![(Leg::Lost, own)], lanes, ..after });
         }
@@ -269,6 +270,6 @@ mod tests {
         // 0.6.0 wrote no lanes, and reads none.
         let record = records::encode(&(placed(true), 5u64, vec![Passed::default().of(site)]));
         let old = BASE64_URL_SAFE_NO_PAD.encode([&record, &checksum(&record)[..]].concat());
-        assert!(!restarts(&old, &["c"]) && old.parse::<PoolCursor>().unwrap().cluster == 5);
+        assert!(restarts(&old, &["a", "b"]) && old.parse::<PoolCursor>().unwrap().cluster == 5);
     }
 }

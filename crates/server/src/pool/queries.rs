@@ -201,7 +201,7 @@ impl Service {
         let ((ages, has_rules), head) = (aged.await?, Some(snapshot.head().into()));
         let first =
             pb::GroupChunk { head, has_letters, awaits_letters, has_rules, ..<_>::default() };
-        Ok((first, Dumping { snapshot, ages, scans, timers, group: group.into() }))
+        Ok((first, Dumping { snapshot, ages, scans, timers, copy, group: group.into() }))
     }
 
     /// As [`copy_of`](Self::copy_of), but that handle has the bar of reads that begin now with this `header`.
@@ -242,6 +242,7 @@ struct Dumping {
     scans: VecDeque<Scan>,
     /// With the time on their clock.
     timers: Option<(Scan, u64)>,
+    copy: Copy,
     group: Arc<Group>,
 }
 
@@ -251,8 +252,16 @@ impl Dumping {
         (scan, now): (Scan, u64),
     ) -> shardroot_store::Result<(Bytes, Option<Self>)> {
         let page = self.snapshot.scan(chunk_of(&scan))?;
-        let found = page.entries.iter().filter_map(|it| Timer::of(it, now));
-        let timers = found.filter(|it| it.is_in(&self.group)).map(Into::into).collect();
+        let mut timers = Vec::new();
+        for stored in &page.entries {
+            if let Some(timer) = Timer::of(stored, now).filter(|it| it.is_in(&self.group))
+                && !timers::has_ended(self.copy, stored, |shard, key| {
+                    self.snapshot.get(shard, key)
+                })?
+            {
+                timers.push(timer.into());
+            }
+        }
         self.timers = page.cursor.map(|cursor| (scan.resume(cursor), now));
         Ok((frame(&pb::GroupChunk { timers, ..<_>::default() }), Some(self)))
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shardroot_groups::feed::{Note, Scope};
 use shardroot_groups::records::{Pace, Survey};
-use shardroot_groups::timers::{Agenda, Indexer, Timekeeper};
+use shardroot_groups::timers::{Agenda, Indexer, Timekeeper, Timer, has_ended};
 use shardroot_groups::{Position, Positions, Seat, Translator, keys};
 use shardroot_store::observer::{Cursor, Observer};
 use shardroot_store::timers::index::{self, Due, Hint};
@@ -406,6 +406,15 @@ fn a_timer_of_the_last_release_spares_a_key_that_is_put_anew_before_it_is_adopte
         if moves {
             scene.move_on();
         }
+        // Bug 1980. A dump lists only the timers that still run.
+        let (store, _, seat) = scene.place();
+        let runs = |it: &Item| {
+            !has_ended(seat.copy, it, |shard, key| store.get(shard, key.to_vec())).unwrap()
+        };
+        let running =
+            scene.stored().into_iter().filter(|it| Due::of(&it.key).is_some()).filter(runs);
+        let running = Vec::from_iter(running.map(|it| Timer::of(&it, 0).unwrap().key));
+        assert_eq!(running, ["edited", "timed"]);
         if adopts_first {
             scene.tend();
         }
