@@ -1,10 +1,13 @@
 """`Idempotency-Key`, through two real gateways."""
 
 import json
+import os
+import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from http.client import HTTPResponse
 
 import pytest
 
@@ -151,3 +154,36 @@ def test_an_outage_is_never_called_a_refusal(processes, node):
     node.stop()
     request = {"group": "acme", "ops": POST}
     assert [gateway.apply(request, key=key)[0] for key in [None, "k"]] == [503, 504]
+
+
+def test_a_try_that_has_waited_behind_pipelined_requests_is_not_sent_on(processes, tmp_path):
+    cluster = Cluster(processes, tmp_path / "c", 1, "--groups", replicas=1)
+    gateway = Gateway(processes, cluster.addrs)
+    body = json.dumps({"group": "g", "ops": POST}).encode()
+
+    def head(key):
+        lines = "POST /v1/apply HTTP/1.1", "Host: localhost", "Content-Type: application/json"
+        fields = f"Idempotency-Key: {key}", f"Content-Length: {len(body)}"
+        return "\r\n".join([*lines, *fields, "", ""]).encode()
+
+    def status(raw):
+        response = HTTPResponse(raw)
+        response.begin()
+        response.read()
+        return response.status
+
+    assert gateway.apply({"group": "g", "ops": []})[0] == 200
+    node = next(iter(cluster.nodes.values()))["pid"]
+    os.kill(node, signal.SIGSTOP)
+    with gateway.dial(head("a") + body + head("b") + body) as piped:
+        with gateway.dial(head("c") + body) as patient:
+            time.sleep(11)
+            os.kill(node, signal.SIGCONT)
+            answers = b"".join(iter(lambda: piped.recv(1 << 16), b""))
+            assert re.findall(rb"HTTP/1.1 (\d+)", answers) == [b"200", b"504"]
+            # A caller that has waited for a slow answer keeps its connection.
+            assert status(patient) == 200
+            assert gateway.apply({"group": "g", "ops": []})[0] == 200
+            patient.sendall(head("d") + body)
+            assert status(patient) == 200
+    assert len(gateway.apply({"group": "g", "scan": {"lane": "c"}})[1]["entries"]) == 3

@@ -21,8 +21,8 @@ use crate::output::InPartition;
 use crate::writer::Writer;
 
 pub const KEY: &str = "idempotency-key";
-const NAPPED: &str = "closed: this gateway has stood still, and cannot tell how long the commit has \
-                      waited: send it again on a new connection";
+const NAPPED: &str = "closed: this gateway or this connection has stood still, so the commit may have \
+                      waited too long: send it again on a new connection";
 /// More than this is parsed or printed on another thread, so that other callers do not wait.
 const QUICK_BYTES: usize = 64 << 10;
 

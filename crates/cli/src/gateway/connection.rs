@@ -20,6 +20,7 @@ use hyper::{Request, Version};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use shardroot_server::Permit;
+use shardroot_wire::Age;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf, Ready};
 use tokio::net::TcpStream;
@@ -80,6 +81,9 @@ struct Pace {
     lasted: Duration,
     /// The same since a write has found no room.
     unread: Option<Duration>,
+    /// Since it last had to wait for a request's head. Any later request may have come that long ago.
+    /// `None` while it waits.
+    backlog: Option<Age>,
 }
 
 /// A stream that notes its pace. Its socket can be looked at meanwhile.
@@ -123,11 +127,11 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(
     permit: Permit,
     entrance: Entrance,
 ) {
-    let pace = Pace { state: State::Head, lasted: Duration::ZERO, unread: None };
+    let pace = Pace::new();
     let (pace, permit, stream) = (Arc::new(Mutex::new(pace)), &permit, Mutex::new(stream));
     let is_unchunked = AtomicBool::new(false);
     let respond = service_fn(|request: Request<_>| {
-        pace.lock().enter(State::Taken);
+        let entrance = pace.lock().take(entrance);
         // A feed would look whole after any orderly close, even the system's after a kill. So until
         // the answer has ended, a close resets the connection.
         if request.version() == Version::HTTP_10 && !is_unchunked.swap(true, Relaxed) {
@@ -225,6 +229,21 @@ fn response(Trouble { status, failure, .. }: Trouble) -> Vec<u8> {
 }
 
 impl Pace {
+    fn new() -> Self {
+        Self { state: State::Head, lasted: Duration::ZERO, unread: None, backlog: None }
+    }
+
+    /// Notes that a handler has a request. One that may have waited long behind others is as old as
+    /// one that has waited through a nap.
+    fn take(&mut self, entrance: Entrance) -> Entrance {
+        self.enter(State::Taken);
+        let is_old = self.backlog.get_or_insert_with(Age::zero).is_over(naps::SHORTEST);
+        match entrance {
+            Entrance::Main(_) if is_old => Entrance::Main(naps::Count::UNKNOWN),
+            _ => entrance,
+        }
+    }
+
     fn enter(&mut self, state: State) {
         (self.state, self.lasted) = (state, Duration::ZERO);
     }
@@ -274,11 +293,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         let read = Pin::new(&mut *self.0.lock()).poll_read(context, buffer);
-        if buffer.filled().len() > before
-            && let mut pace = self.1.lock()
-            && pace.state == State::Idle
-        {
+        let mut pace = self.1.lock();
+        if buffer.filled().len() > before && pace.state == State::Idle {
             pace.enter(State::Head);
+        } else if read.is_pending() && matches!(pace.state, State::Idle | State::Head) {
+            pace.backlog = None;
         }
         read
     }

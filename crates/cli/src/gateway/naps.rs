@@ -12,7 +12,7 @@ use shardroot_wire::Age;
 /// How often the naps must be counted, so that a quiet gateway is not taken for a sleeping one.
 pub const PULSE: Duration = Duration::from_secs(1);
 /// The shortest that counts. See [`TRY_LASTS`](shardroot_groups::once::TRY_LASTS).
-const SHORTEST: Duration = Duration::from_secs(10);
+pub const SHORTEST: Duration = Duration::from_secs(10);
 
 /// The time since they were last counted, and their count.
 pub struct Naps(Mutex<(Age, Count)>);
@@ -20,6 +20,11 @@ pub struct Naps(Mutex<(Age, Count)>);
 /// A connection has the count of the last moment at which it surely had not come.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Count(u64);
+
+impl Count {
+    /// One that the gateway never has.
+    pub const UNKNOWN: Self = Self(u64::MAX);
+}
 
 impl Naps {
     pub fn new() -> Self {
