@@ -13,4 +13,4 @@ Three other ways fell on paper. A record at each delete would miss range deletes
 
 **Test.** `a_timer_of_the_last_release_spares_a_key_that_is_put_anew_before_it_is_adopted`, and lose/old-timer-takes-a-value-saved-after-the-upgrade.
 
-**Cost.** While the clock runs, a commit with a put looks up one more cached key. That was not timed. A birth has hashes for its lane and key, and stays until its group is erased. Appends get none. Until the copy is indexed, a dump may still list such an ended timer.
+**Cost.** While the clock runs, a commit with a put looks up one more cached key. That was not timed. A birth has hashes for its lane and key, and stays until its group is erased. Appends get none.

@@ -4,7 +4,7 @@
 so a bug that touches two areas stands under only one.
 [Known issues](../../docs/known-issues.md) lists those that are still open.
 
-## Backups and restores (200)
+## Backups and restores (203)
 
 - [17](017-schedule-stops-after-crash.md) Scheduled backups stopped in silence after a crash
 - [18](018-time-zone-ignored.md) A time's offset was dropped if it had a fraction
@@ -206,6 +206,9 @@ so a bug that touches two areas stands under only one.
 - [1927](1927-test-of-secured-holds-removes-its-backups.md) A test of secured holds removes their backups
 - [1931](1931-restore-to-a-moment-of-doubt-lets-a-repeat-apply-twice.md) After a group is restored to a moment at which a commit's key was in doubt, the repeat of that commit applies a second time
 - [1973](1973-replay-after-a-moved-groups-restore-is-dropped.md) After the restore of a group that had just moved, a replay got 200 and applied nothing
+- [1974](1974-backup-of-step-one-cannot-restore-a-pool.md) The manual's way back after an upgrade does not work for a cluster
+- [1980](1980-restore-after-the-upgrade-drops-a-lasting-value.md) A group's restore drops a lasting value, for a timer of 0.6.0 that had ended
+- [1988](1988-erasure-in-mid-upgrade-stays-in-the-backups.md) A group that is erased in mid-upgrade stays in a quiet partition's backups
 
 ## Erasure (40)
 
@@ -309,7 +312,7 @@ so a bug that touches two areas stands under only one.
 - [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md) After a restore and a plain load of one lane, a replayed letter applies twice
 - [1972](1972-replay-of-an-old-releases-commit-doubles-its-letter.md) A replay after a group's restore doubled a letter that 0.6.0 had posted
 
-## Retention, timers and holds (111)
+## Retention, timers and holds (113)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -422,6 +425,8 @@ so a bug that touches two areas stands under only one.
 - [1940](1940-gateways-of-two-releases-disagree-on-a-repeat.md) Across the upgrade, the repeat of a commit with a moved timer is still called another, at an old gateway or under an `id`
 - [1954](1954-loaded-equal-value-keeps-another-lifes-timer-in-another-history.md) `load --overwrite` leaves an equal value with another life's timer, in a second cluster or after a restore
 - [1967](1967-overwrite-postpones-a-live-timer.md) `load --overwrite` postpones a live key's timer
+- [1975](1975-short-outage-sets-the-timers-clock-back.md) A short outage sets the partition's clock back, so every timer is late by that much
+- [1982](1982-timer-that-does-nothing-is-written-and-synced.md) A timer that does nothing is written and synced, even with `skip_unchanged`
 
 ## Certificates and audit (33)
 
@@ -704,6 +709,7 @@ so a bug that touches two areas stands under only one.
 - [1964](1964-three-scripts-miss-their-faults.md) Three scripts of open bugs can miss their faults
 - [1968](1968-test-sets-up-within-half-a-second.md) A test gives its set-up half a second
 - [1976](1976-feed-behind-a-proxy-waits-for-ever-for-a-silent-node.md) Behind an HTTP/2 proxy, feeds, snapshots and dumps wait for ever for a silent node
+- [1979](1979-old-cursor-of-other-lanes-gets-no-snapshot.md) A cursor that 0.6.0 has given takes new lanes with no snapshot, and says `caught_up`
 
 ## Moves and retirement (79)
 
@@ -787,7 +793,7 @@ so a bug that touches two areas stands under only one.
 - [1941](1941-script-asks-before-names-take-their-room.md) A script asks before moved names take their room
 - [1950](1950-moved-groups-commits-wait-for-its-silent-old-partition.md) A moved group's commit ended unknown if its old partition had fallen silent
 
-## Retries (68)
+## Retries (69)
 
 - [2](002-punch-leaves-the-cache.md) On btrfs, one failed write lost a saved commit and applied a refused one
 - [13](013-upgraded-identity-drops-commit.md) In a store from 0.1.0, a different commit under a used identity got a receipt and was dropped
@@ -857,8 +863,9 @@ so a bug that touches two areas stands under only one.
 - [1932](1932-held-trim-beside-large-values-is-a-conflict.md) A held group's range delete is a conflict at 64 MiB, where the manual gives 1 GiB, if large values that stay lie between those that it ends
 - [1937](1937-rescue-of-a-lost-node-is-refused.md) The rescue of a lost node's group is refused
 - [1971](1971-old-leader-calls-a-saved-keyed-commit-a-conflict.md) In mid-upgrade, the repeat of a saved keyed commit was a conflict
+- [1987](1987-pipelined-keyed-try-applies-late.md) A keyed try that waits behind pipelined requests applies a second time
 
-## Clients and the gateway (86)
+## Clients and the gateway (87)
 
 - [41](041-python-close-hides-outcome.md) Python's `close` hid the outcome of a commit in flight
 - [61](061-client-misses-growth.md) Clients of a one-node partition missed its growth
@@ -946,8 +953,9 @@ so a bug that touches two areas stands under only one.
 - [1896](1896-unoptimized-mirror-overflows-its-stack.md) An unoptimized Rust program's mirror overflowed its stack
 - [1900](1900-new-gateway-takes-a-saved-commit-for-another.md) Across the upgrade, a gateway takes the repeat of a saved keyed commit for another commit
 - [1943](1943-keyed-try-of-a-suspended-gateway-applies-late.md) A suspended gateway's keyed try outlived its record, and applied twice
+- [1978](1978-far-client-sheds-for-ever-after-a-slow-spell.md) After one slow spell, a client whose commits take over 250 ms refuses most of them for good
 
-## Upgrades (10)
+## Upgrades (11)
 
 - [45](045-small-clock-jumps-of-0-1-0.md) Small clock jumps that 0.1.0 recorded hasten expiry after the upgrade
 - [200](200-status-hides-release.md) `cluster status --all` did not show the release
@@ -959,6 +967,7 @@ so a bug that touches two areas stands under only one.
 - [1316](1316-old-recipes-break-with-no-upgrade-step.md) Three recipes of 0.4.0 broke with no step in the changelog
 - [1808](1808-mended-install-never-creates-its-pool.md) A first install that `helm upgrade` mends never creates its pool
 - [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
+- [1970](1970-going-back-and-upgrading-again-loses-a-value.md) Going back and upgrading again loses a value, and stops timers
 
 ## The cluster's control (105)
 
@@ -1134,6 +1143,7 @@ so a bug that touches two areas stands under only one.
 - [1960](1960-failover-through-tunnels-takes-a-second.md) Through tunnels, a failover from a paused leader took a second
 - [1961](1961-old-followers-complaint-counts-as-one-caller.md) A complaint through a follower of 0.6.0 counted as one caller
 - [1983](1983-commits-wait-for-a-rationed-follower.md) After a cut that reached one follower first, commits waited for a rationed replay
+- [1992](1992-outage-whose-leader-dies-sets-the-clock-back.md) An outage whose leader dies sets the timers' clock back
 
 ## Memory and overload (23)
 
@@ -1186,7 +1196,7 @@ so a bug that touches two areas stands under only one.
 - [1952](1952-first-commit-on-a-forgotten-connection-stalls.md) A first commit on an idle connection that a firewall has forgotten takes 4 s
 - [1977](1977-stale-reads-behind-a-proxy-never-leave-a-silent-node.md) Behind an HTTP/2 proxy, a client with `max_stale` stays with a paused copy
 
-## The store and its disk (133)
+## The store and its disk (134)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1321,3 +1331,4 @@ so a bug that touches two areas stands under only one.
 - [1894](1894-woken-nodes-that-were-named-off-save-a-commit-that-is-lost.md) Suspended nodes that were named with `--off` save commits that are lost, if all who could renew their lease wake together
 - [1944](1944-one-long-store-id-crashes-a-node.md) A read with a store id of 6 MiB crashed a node
 - [1955](1955-repeat-with-a-later-timed-delete-is-another-commit.md) The fix of 1900 misses a commit whose timed put is followed only by deletes with `after`
+- [1981](1981-commit-writes-the-file-clock.md) Once any timer was set, a commit also rewrites the file `clock`

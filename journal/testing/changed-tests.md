@@ -354,3 +354,4 @@ Nobody else has read these yet:
 - In `a_copy_that_only_just_keeps_up_with_its_feed_is_cancelled`, empty commits are now quick. Where they take a second too, pages are larger (bug 1258), and that move ends with a pause of 3 s.
 - One test and four scripts that add a plain partition to a pool give `--plain` (bug 1845).
 - The script of bug 1188 no longer dumps again after "this snapshot is gone" (bug 1929).
+The script of 1974 follows the manual's new step 1. `a_snapshot_of_some_lanes_does_not_stand_for_that_of_others` now requires a reset for a cursor of 0.6.0 (bug 1979).
