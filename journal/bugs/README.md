@@ -312,7 +312,7 @@ so a bug that touches two areas stands under only one.
 - [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md) After a restore and a plain load of one lane, a replayed letter applies twice
 - [1972](1972-replay-of-an-old-releases-commit-doubles-its-letter.md) A replay after a group's restore doubled a letter that 0.6.0 had posted
 
-## Retention, timers and holds (113)
+## Retention, timers and holds (114)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -427,6 +427,7 @@ so a bug that touches two areas stands under only one.
 - [1967](1967-overwrite-postpones-a-live-timer.md) `load --overwrite` postpones a live key's timer
 - [1975](1975-short-outage-sets-the-timers-clock-back.md) A short outage sets the partition's clock back, so every timer is late by that much
 - [1982](1982-timer-that-does-nothing-is-written-and-synced.md) A timer that does nothing is written and synced, even with `skip_unchanged`
+- [1989](1989-reads-that-keep-coming-for-late-timers-stall-other-groups.md) Reads that keep coming for one group's late timers stall the client's other groups for seconds
 
 ## Certificates and audit (33)
 
@@ -865,7 +866,7 @@ so a bug that touches two areas stands under only one.
 - [1971](1971-old-leader-calls-a-saved-keyed-commit-a-conflict.md) In mid-upgrade, the repeat of a saved keyed commit was a conflict
 - [1987](1987-pipelined-keyed-try-applies-late.md) A keyed try that waits behind pipelined requests applies a second time
 
-## Clients and the gateway (87)
+## Clients and the gateway (88)
 
 - [41](041-python-close-hides-outcome.md) Python's `close` hid the outcome of a commit in flight
 - [61](061-client-misses-growth.md) Clients of a one-node partition missed its growth
@@ -954,6 +955,7 @@ so a bug that touches two areas stands under only one.
 - [1900](1900-new-gateway-takes-a-saved-commit-for-another.md) Across the upgrade, a gateway takes the repeat of a saved keyed commit for another commit
 - [1943](1943-keyed-try-of-a-suspended-gateway-applies-late.md) A suspended gateway's keyed try outlived its record, and applied twice
 - [1978](1978-far-client-sheds-for-ever-after-a-slow-spell.md) After one slow spell, a client whose commits take over 250 ms refuses most of them for good
+- [1990](1990-mirror-ends-while-its-client-sheds-reads.md) A group's mirror ends at once if its client is shedding reads
 
 ## Upgrades (11)
 

@@ -175,15 +175,15 @@ def test_a_try_that_has_waited_behind_pipelined_requests_is_not_sent_on(processe
     assert gateway.apply({"group": "g", "ops": []})[0] == 200
     node = next(iter(cluster.nodes.values()))["pid"]
     os.kill(node, signal.SIGSTOP)
-    with gateway.dial(head("a") + body + head("b") + body) as piped:
-        with gateway.dial(head("c") + body) as patient:
-            time.sleep(11)
-            os.kill(node, signal.SIGCONT)
-            answers = b"".join(iter(lambda: piped.recv(1 << 16), b""))
-            assert re.findall(rb"HTTP/1.1 (\d+)", answers) == [b"200", b"504"]
-            # A caller that has waited for a slow answer keeps its connection.
-            assert status(patient) == 200
-            assert gateway.apply({"group": "g", "ops": []})[0] == 200
-            patient.sendall(head("d") + body)
-            assert status(patient) == 200
+    both = head("a") + body + head("b") + body
+    with gateway.dial(both) as piped, gateway.dial(head("c") + body) as patient:
+        time.sleep(11)
+        os.kill(node, signal.SIGCONT)
+        answers = b"".join(iter(lambda: piped.recv(1 << 16), b""))
+        assert re.findall(rb"HTTP/1.1 (\d+)", answers) == [b"200", b"504"]
+        # A caller that has waited for a slow answer keeps its connection.
+        assert status(patient) == 200
+        assert gateway.apply({"group": "g", "ops": []})[0] == 200
+        patient.sendall(head("d") + body)
+        assert status(patient) == 200
     assert len(gateway.apply({"group": "g", "scan": {"lane": "c"}})[1]["entries"]) == 3

@@ -57,6 +57,11 @@ pub(crate) struct Request {
     is_routed: bool,
 }
 
+/// What a read ends with that waits for its own group's timers. Its router sends it again.
+pub(crate) fn held_up() -> Error {
+    Error::Unavailable("keys of this group have expired, and are still being deleted: retry".into())
+}
+
 impl Request {
     /// A second request for the same caller, who gets the first answer. Only this one can fail.
     fn hedge(&mut self) -> Request {
@@ -207,6 +212,10 @@ impl Traffic for Queries {
         }
         for pb::Reply { tag, result: reply } in answers.replies {
             let reads = match reply {
+                Some(pb::reply::Result::Failure(pb::Failure { is_own: true, .. })) => {
+                    window.take(tag).into_iter().for_each(|it| (it.request.done)(Err(held_up())));
+                    continue;
+                }
                 Some(pb::reply::Result::Response(response)) => Ok(Reads::try_from(response)?),
                 Some(pb::reply::Result::Failure(failure)) => Err(Status::from(failure)),
                 None => Err(Status::internal("a reply has no result")),
@@ -243,4 +252,30 @@ impl Traffic for Queries {
     fn abandon(slot: Slot<Request>, error: &Error) {
         (slot.request.done)(Err(error.clone()));
     }
+}
+
+#[tokio::test]
+async fn a_read_that_waits_for_its_own_timers_is_no_fault_of_its_stream() {
+    let client = crate::Client::new(["127.0.0.1:1"], <_>::default()).unwrap();
+    let (mut queries, mut window, now) = (Queries::new(None, 0), Window::new(), Instant::now());
+    let (done, ended) = std::sync::mpsc::channel();
+    let tags = [(); 2].map(|()| {
+        let (query, done) = (EncodedQuery::new(Vec::new(), None), done.clone());
+        let done = Box::new(move |it: Result<Reads>| done.send(it.err()).unwrap());
+        let request =
+            Request { query, done, queued: now, is_timed: false, is_hedge: false, is_routed: true };
+        window.push(Slot { request, cost: 1, deadline: now, sends: 0, is_named: true });
+        window.advance().unwrap().1
+    });
+    let mut late = Status::unavailable("");
+    use shardroot_wire::trailers::{CAUSE, LATE_TIMERS};
+    late.metadata_mut().insert(CAUSE, LATE_TIMERS.parse().unwrap());
+    let mut settle = |tag, status: Status| {
+        let result = Some(pb::reply::Result::Failure(status.into()));
+        let answers =
+            pb::AnswerBatch { replies: vec![pb::Reply { tag, result }], ..<_>::default() };
+        queries.settle(answers, &mut window, client.route(), now).is_ok()
+    };
+    assert!(settle(tags[0], late) && !settle(tags[1], Status::unavailable("")));
+    assert_eq!(Vec::from_iter(ended.try_iter()), [Some(held_up())]);
 }

@@ -14,6 +14,8 @@ pub mod trailers {
     pub const CAUSE: &str = "shardroot-cause";
     /// The [`CAUSE`] of any call's failure, if the store lacks a `seq` that the caller has seen.
     pub const ROLLED_BACK: &str = "rolled_back";
+    /// That of a read which waits for a delete that is due. The node answers others.
+    pub const LATE_TIMERS: &str = "late_timers";
     /// The address to try next.
     pub const LEADER: &str = "shardroot-leader";
     /// gRPC's own. At -1 it stops a library's retry policy, which would send the same bytes again.
@@ -69,7 +71,9 @@ pub(crate) fn clipped(mut message: String) -> String {
 
 impl From<Status> for pb::Failure {
     fn from(status: Status) -> Self {
-        Self { code: status.code().into(), message: status.message().into() }
+        let is_own =
+            status.metadata().get(trailers::CAUSE).is_some_and(|it| it == trailers::LATE_TIMERS);
+        Self { code: status.code().into(), message: status.message().into(), is_own }
     }
 }
 

@@ -31,9 +31,13 @@ def upgrade():
             within(60, lambda: not call("cluster", "status", *pool.at, "--check").returncode),
             "unwell",
         )
-    levels = lambda: {
-        n["level"] for n in run("cluster", "status", *pool.at, "--all")[0]["partitions"][0]["nodes"]
-    }
+
+    def levels():
+        return {
+            n["level"]
+            for n in run("cluster", "status", *pool.at, "--all")[0]["partitions"][0]["nodes"]
+        }
+
     need(within(60, lambda: levels() == {6}), "the level does not rise")
     time.sleep(2)
 

@@ -23,7 +23,12 @@ for name in (f"g{n}" for n in range(200)):
     spans[run("locate", *pool.at, "--group", name)[0]["position"]] = name
 busy = spans[min(spans)]
 need(min(spans) < run("locate", *group)[0]["position"], "the busy group comes later")
-put = lambda n: {"op": "put", "key": f"m/{n}", "value": "", "expire_after": "30d"}
+
+
+def put(n):
+    return {"op": "put", "key": f"m/{n}", "value": "", "expire_after": "30d"}
+
+
 run(
     "apply",
     *pool.at,
@@ -40,7 +45,12 @@ for n in reversed(range(4)):
     need(
         within(60, lambda: not call("cluster", "status", *pool.at, "--check").returncode), "unwell"
     )
-node = lambda: run("cluster", "status", *pool.at, "--all")[0]["partitions"][0]["nodes"][0]
+
+
+def node():
+    return run("cluster", "status", *pool.at, "--all")[0]["partitions"][0]["nodes"][0]
+
+
 need(within(60, lambda: node()["level"] == 6), "the level does not rise")
 if "control" in sys.argv:
     seqs = [None]

@@ -17,11 +17,16 @@ pool = Pool(partitions=1, replicas=3).form()
 group = Client(pool.at[1]).group("g")
 first = group.commit(Commit().put("c/9", "kept", "v", expire_after=9999))
 time.sleep(3)
-files = lambda: {
-    it: it.stat().st_mtime_ns
-    for part in ("logs", "commits")
-    for it in (pool.dirs[0] / part).iterdir()
-}
+
+
+def files():
+    return {
+        it: it.stat().st_mtime_ns
+        for part in ("logs", "commits")
+        for it in (pool.dirs[0] / part).iterdir()
+    }
+
+
 before, after = files(), None if "control" in sys.argv else 60
 for _ in range(5):
     last = group.commit(Commit(skip_unchanged=True).delete("c/9", "absent", after=after))

@@ -43,7 +43,10 @@ def outage(begins: bool) -> None:
 
 
 while len(lates) < (3 if "control" in sys.argv else 8) and max(lates, default=0) < 1:
-    is_well = lambda: call("cluster", "status", *pool.at, "--check").returncode == 0
+
+    def is_well():
+        return call("cluster", "status", *pool.at, "--check").returncode == 0
+
     need(within(30, is_well), "the pool is not healthy")
     time.sleep(1)
     nodes = run("cluster", "status", *pool.at)[0]["partitions"][0]["nodes"]

@@ -303,6 +303,21 @@ impl GroupReader {
 
     /// Where the group is served now.
     pub async fn locate(&self) -> Result<Location> {
+        let (began, mut pause) = (tokio::time::Instant::now(), crate::route::Backoff::default());
+        loop {
+            match self.locate_once().await {
+                // Feeds, dumps and identities begin with this, and add nothing to a flood of reads.
+                Err(Error::Overloaded(_))
+                    if began.elapsed() < self.router.client.route().fleet.config.timeout =>
+                {
+                    pause.wait().await
+                }
+                found => return found,
+            }
+        }
+    }
+
+    async fn locate_once(&self) -> Result<Location> {
         let (done, found) = oneshot::channel();
         // A read of nothing shows that the tenure holds.
         let done = |answers: Result<_>, at: Option<_>| {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use shardroot_groups::{Position, Positions};
@@ -20,7 +21,7 @@ use super::waiting::{Ticket, WayId};
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::identity::{Home, finding_out};
 use crate::lane::{Load, TOO_FAST, stranded};
-use crate::reads::Query;
+use crate::reads::{Query, held_up};
 use crate::{
     Bytes, Cause, Client, Commit, CommitError, Error, Group, Identity, Read, Reads, Receipt,
     Result, Seq,
@@ -28,6 +29,8 @@ use crate::{
 
 /// Roughly what a waiting request holds besides its keys and values.
 const OVERHEAD: usize = 500;
+/// The least and the most time before a read that was [held up](held_up) is sent again.
+const REREAD_PAUSE: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(250)];
 
 /// Each gets a result, and where that came from.
 type Committed = Box<dyn FnOnce(Result<Receipt, Unsaved>, Option<u32>) + Send>;
@@ -348,6 +351,9 @@ impl Router {
                     if answers.as_ref().is_err_and(|it| it.is_moved() || *it == stranded()) {
                         return router.settle(way, false, Fate::Moved(ticket));
                     }
+                    if answers.as_ref().is_err_and(|it| *it == held_up()) {
+                        return router.read_later(ticket);
+                    }
                     // An overload says nothing of where the range is, and must not hold up its commits.
                     if let Err(Error::Unavailable(_)) = answers {
                         router.settle(way, false, Fate::Unanswered(None));
@@ -409,6 +415,22 @@ impl Router {
             None => pin(unsaved, route).at(Home::of(here().route())),
         };
         done(outcome.map_err(hand_out), Some(route.0));
+    }
+
+    /// Has a read wait off its stream, where it holds up no other, and then take its way again.
+    fn read_later(self: &Arc<Self>, ticket: Ticket<Request>) {
+        let (router, fleet) = (self.clone(), &self.client.route().fleet);
+        let (waited, timeout) = (ticket.request.submitted.elapsed(), fleet.config.timeout);
+        if waited >= timeout {
+            return ticket.request.job.fail(Cause::Unreachable, held_up());
+        }
+        fleet.runtime.spawn(async move {
+            // A node that has too many waiting answers at once.
+            tokio::time::sleep((waited / 8).clamp(REREAD_PAUSE[0], REREAD_PAUSE[1])).await;
+            let mut state = router.state.lock();
+            state.routes.submit(ticket);
+            router.flush(state);
+        });
     }
 
     fn settle(self: &Arc<Self>, way: WayId, was_commit: bool, fate: Fate<Request>) {
@@ -561,6 +583,14 @@ mod tests {
         assert_eq!(router.state.lock().pacing.bytes_held_at(Position::of(b"served")), 0);
         commit("served", Some(3), 1);
         assert!(failures.try_recv().unwrap().is_err(), "those that stand aside have a bound");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_locate_waits_out_a_full_queue_of_reads() {
+        let router = router();
+        read_until_shed(&router, "lost");
+        let reader = super::super::GroupReader { router, group: Group::new("lost") };
+        assert!(tokio::time::timeout(Duration::from_secs(1), reader.locate()).await.is_err());
     }
 
     #[tokio::test]

@@ -9,9 +9,11 @@ use shardroot_groups::timers::{Expiry, Indexer, Timekeeper};
 use shardroot_groups::{Fault, Host, keys};
 use shardroot_store::{Bar, Commit, Read, Store};
 use shardroot_wire::pb;
+use shardroot_wire::trailers;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
+use tonic::metadata::MetadataValue;
 
 use super::keeper::note;
 use crate::service::{Service, blocking};
@@ -151,7 +153,10 @@ impl Service {
             self.deeds.agenda.urge(&bar);
             place = place.or_else(|| self.deeds.waiting.0.try_acquire().ok());
             if is_last || place.is_none() {
-                return Err(Status::unavailable(Bar::MESSAGE));
+                let mut late = Status::unavailable(Bar::MESSAGE);
+                late.metadata_mut()
+                    .insert(trailers::CAUSE, MetadataValue::from_static(trailers::LATE_TIMERS));
+                return Err(late);
             }
             sleep(rest).await;
             rest = POLLS[1].min(2 * rest);

@@ -408,9 +408,8 @@ fn a_timer_of_the_last_release_spares_a_key_that_is_put_anew_before_it_is_adopte
         }
         // Bug 1980. A dump lists only the timers that still run.
         let (store, _, seat) = scene.place();
-        let runs = |it: &Item| {
-            !has_ended(seat.copy, it, |shard, key| store.get(shard, key.to_vec())).unwrap()
-        };
+        let runs =
+            |it: &Item| !has_ended(seat.copy, it, |shard, key| store.get(shard, key)).unwrap();
         let running =
             scene.stored().into_iter().filter(|it| Due::of(&it.key).is_some()).filter(runs);
         let running = Vec::from_iter(running.map(|it| Timer::of(&it, 0).unwrap().key));
