@@ -794,7 +794,7 @@ so a bug that touches two areas stands under only one.
 - [1941](1941-script-asks-before-names-take-their-room.md) A script asks before moved names take their room
 - [1950](1950-moved-groups-commits-wait-for-its-silent-old-partition.md) A moved group's commit ended unknown if its old partition had fallen silent
 
-## Retries (69)
+## Retries (70)
 
 - [2](002-punch-leaves-the-cache.md) On btrfs, one failed write lost a saved commit and applied a refused one
 - [13](013-upgraded-identity-drops-commit.md) In a store from 0.1.0, a different commit under a used identity got a receipt and was dropped
@@ -865,6 +865,7 @@ so a bug that touches two areas stands under only one.
 - [1937](1937-rescue-of-a-lost-node-is-refused.md) The rescue of a lost node's group is refused
 - [1971](1971-old-leader-calls-a-saved-keyed-commit-a-conflict.md) In mid-upgrade, the repeat of a saved keyed commit was a conflict
 - [1987](1987-pipelined-keyed-try-applies-late.md) A keyed try that waits behind pipelined requests applies a second time
+- [1994](1994-fixed-callers-are-refused-beside-slow-disks.md) A fixed number of callers is refused as an overload while disks are very slow
 
 ## Clients and the gateway (88)
 
@@ -1078,6 +1079,7 @@ so a bug that touches two areas stands under only one.
 - [1930](1930-old-lone-disk-of-a-grown-partition-serves-beside-a-catalogue.md) A lone disk from before `add-catalogue` serves old data and saves a commit that is lost, beside a catalogue that is up, if its partition has since grown
 - [1945](1945-catalogues-leader-gives-way-for-being-slow.md) The catalogue's leader gave way to complaints, though it could be reached
 - [1985](1985-idle-partitions-change-leaders.md) Idle partitions changed leaders on crowded hosts
+- [1993](1993-new-partition-is-invalid-beside-a-cut-off-seed.md) A client calls a moved group's commits invalid while its seed is cut off. New in 0.7.0
 
 ## Replication (64)
 

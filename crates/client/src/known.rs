@@ -231,6 +231,13 @@ impl Known {
         members.filter(|addr| !addr.is_empty()).cloned().collect()
     }
 
+    /// A member of each of a few partitions that have been heard from, other than `but`.
+    pub fn second_opinions(&self, but: u32) -> Vec<String> {
+        let cluster = self.cluster.lock();
+        let others = cluster.members.iter().filter(|it| *it.0 != but);
+        others.filter_map(|it| it.1.iter().find(|addr| !addr.is_empty())).take(3).cloned().collect()
+    }
+
     /// Whether `addr` is a node's own name, as a proxy's address is not.
     pub fn is_member(&self, addr: &String) -> bool {
         let cluster = self.cluster.lock();

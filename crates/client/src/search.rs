@@ -465,9 +465,11 @@ impl<'a> Search<'a> {
                     "there is no partition {partition}: the highest that {addr} knows of is {last}"
                 );
                 self.route.note_trouble(why.clone());
-                self.doubt = Some(Error::Invalid(why));
-                // Its map may be out of date.
+                // Its map may be out of date, and so may those of its whole partition.
                 self.waiting.extend(info.members);
+                if self.doubt.replace(Error::Invalid(why)).is_none() {
+                    self.waiting.extend(fleet.known.second_opinions(info.partition));
+                }
             }
         }
         self.doubt.take_if(|doubt| matches!(doubt, Error::Invalid(_)) && !members.is_empty());

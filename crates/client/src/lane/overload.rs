@@ -68,8 +68,8 @@ pub(super) struct Overload {
     /// The length of the last period, if it was a long wait for answers. One alone is an outage, and
     /// several in a row are the node's pace.
     gap: Option<Duration>,
-    /// The periods in a row that it has spent at that limit, and the least wait in them.
-    resting: (u32, Duration),
+    /// Since when its waits have been longer than its backlog explains, and the least of them.
+    resting: Option<(Instant, Duration)>,
     /// The least wait, once a rest has shown that it is not this lane's doing. A node that is far away
     /// or syncs slowly needs that long's worth in flight, and more for its answers to grow.
     pace: Option<Duration>,
@@ -118,7 +118,7 @@ impl Overload {
             heard: now,
             least_limit: None,
             gap: None,
-            resting: (0, Duration::MAX),
+            resting: None,
             pace: None,
         }
     }
@@ -192,19 +192,20 @@ impl Overload {
         {
             self.least_limit = self.least_limit.or(Some(1 + self.capacity() / 2));
         }
-        self.learn_pace(peak, least_wait);
+        self.learn_pace(peak, least_wait, now);
     }
 
-    fn learn_pace(&mut self, peak: Backlog, wait: Duration) {
-        let is_at = |limit: &usize| {
-            self.capacity() <= *limit && (peak.cost <= 2 * limit || peak.count <= 2)
+    fn learn_pace(&mut self, peak: Backlog, wait: Duration, now: Instant) {
+        // The lane's own backlog explains a wait of one period, once it is down to its limit.
+        let is_unexplained = |limit: usize| {
+            let is_drained = peak.cost <= 2 * limit || peak.count <= 2;
+            is_drained && (wait > PERIOD.mul_f64(1.1) || Some(limit) == self.least_limit)
         };
-        // One that answers in bursts has a burst's worth in flight already.
-        self.resting = match self.least_limit.filter(is_at).filter(|_| self.gap.is_none()) {
-            Some(_) => (self.resting.0 + 1, self.resting.1.min(wait)),
-            None => (0, Duration::MAX),
-        };
-        let learned = (self.resting.0 >= SUSTAINED).then_some(self.resting.1);
+        // A node that answers in bursts has a burst's worth in flight already.
+        let is_resting = self.gap.is_none() && self.limit(now).is_some_and(is_unexplained);
+        let (since, least) = self.resting.unwrap_or((now, wait));
+        self.resting = is_resting.then_some((since, least.min(wait)));
+        let learned = self.resting.filter(|it| now >= it.0 + LONG_WAIT).map(|it| it.1);
         self.pace = self.pace.or(learned).map(|it| it.min(wait)).filter(|_| self.growth > 0);
     }
 }

@@ -222,3 +222,14 @@ async fn a_commit_after_a_pause_is_not_sent_to_a_partition_that_has_fallen_silen
     model.make(leader..=leader + 2, Health::Silent).await;
     assert_eq!(commit(&client, 1).await.unwrap_err().kind(), "refused");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_seeds_old_map_does_not_settle_that_a_partition_does_not_exist() {
+    let model = Model::start(3, 1).await;
+    (0..2).for_each(|at| model.set(at, |it| it.unheard_of = 1));
+    let client = model.client(&[0]);
+    commit(&client, 1).await.unwrap();
+    assert!(matches!(commit(&client, 2).await, Err(crate::CommitError::Invalid(_))));
+    model.set(1, |it| it.unheard_of = 0);
+    commit(&client, 2).await.unwrap();
+}

@@ -55,6 +55,8 @@ pub struct Member {
     pub delay: Duration,
     /// How long its answers to `Locate` take, in turn.
     pub lags: Vec<Duration>,
+    /// So many of the last partitions are missing from its map.
+    pub unheard_of: usize,
     pub counts: Counts,
 }
 
@@ -177,7 +179,7 @@ impl Model {
         at: usize,
     ) -> Result<hyper::Response<tonic::body::Body>, Infallible> {
         let locate = service_fn(|it: Request<_>| self.clone().locate(it.into_inner(), at));
-        let map = service_fn(|_: Request<pb::MapRequest>| std::future::ready(Ok(self.map())));
+        let map = service_fn(|_: Request<pb::MapRequest>| std::future::ready(Ok(self.map(at))));
         let commit = service_fn(|batches: Request<Streaming<pb::CommitBatch>>| {
             self.set(at, |it| it.counts.streams += 1);
             let (model, mut taken) = (self.clone(), 0);
@@ -226,10 +228,11 @@ impl Model {
         Ok(Response::new(self.0.lock().info(at)))
     }
 
-    fn map(&self) -> Response<pb::PartitionMap> {
+    fn map(&self, at: usize) -> Response<pb::PartitionMap> {
         let State { members, copies, .. } = &*self.0.lock();
         let member = |it: &Member| pb::Member { addr: it.addr.clone(), zone: String::new() };
-        let partitions = (0..).zip(members.chunks(*copies)).map(|(id, crew)| pb::Partition {
+        let known = &members[..members.len() - copies * members[at].unheard_of];
+        let partitions = (0..).zip(known.chunks(*copies)).map(|(id, crew)| pb::Partition {
             id,
             members: crew.iter().map(member).collect(),
             ..Default::default()
@@ -253,7 +256,7 @@ impl State {
             leader: crew[leader].addr.clone(),
             members: crew.iter().map(|it| it.addr.clone()).collect(),
             cluster: 1,
-            map_digest: 1,
+            map_digest: 1 + self.members[at].unheard_of as u64,
             head: Some(pb::Head { seq: 1, root: ROOT }),
             shards: 1,
             ..Default::default()
