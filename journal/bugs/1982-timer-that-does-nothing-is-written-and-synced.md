@@ -1,6 +1,6 @@
 # 1982. A timer that does nothing is written and synced, even with `skip_unchanged`
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Trigger.** `delete` with `after`, on an absent key, or on one that has an earlier timer.
@@ -9,4 +9,8 @@ Found by: the tester of the core
 
 **Cause.** Sure. `amend` in `crates/store/src/pipeline/lives.rs` puts a delete of the void timer in its place, so that a retry finds a receipt, and does not look at `skip_unchanged`.
 
-**Test.** `promise/timer-that-does-nothing-is-written-and-synced`, which is expected to fail.
+**Fix.** With `skip_unchanged`, a commit that has only such timers ends as unchanged. Without it, it is still saved, as the delete of an absent key is.
+
+**Test.** `a_timer_that_does_nothing_is_skipped_as_unchanged`.
+
+**Cost.** None.

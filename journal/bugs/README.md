@@ -622,7 +622,7 @@ so a bug that touches two areas stands under only one.
 - [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 
-## Feeds and observers (86)
+## Feeds and observers (87)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -972,7 +972,7 @@ so a bug that touches two areas stands under only one.
 - [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
 - [1970](1970-going-back-and-upgrading-again-loses-a-value.md) Going back and upgrading again loses a value, and stops timers
 
-## The cluster's control (105)
+## The cluster's control (106)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
 - [28](028-reversed-replace-says-done.md) `cluster replace NEW OLD` exited 0
@@ -1081,7 +1081,7 @@ so a bug that touches two areas stands under only one.
 - [1985](1985-idle-partitions-change-leaders.md) Idle partitions changed leaders on crowded hosts
 - [1993](1993-new-partition-is-invalid-beside-a-cut-off-seed.md) A client calls a moved group's commits invalid while its seed is cut off. New in 0.7.0
 
-## Replication (64)
+## Replication (65)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
 - [48](048-full-disks-lose-the-leader.md) Three copies on full disks lost their leader for good

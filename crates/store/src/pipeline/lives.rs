@@ -319,7 +319,7 @@ pub(super) fn amend(
     if indexes {
         added.extend(hints((&set, &ended), first, earlier)?);
     }
-    if added.is_empty() && void.len() == ops.len() {
+    if added.is_empty() && void.len() == ops.len() && !request.skip_unchanged {
         // Its caller must get a receipt that a retry can find.
         added.extend(void.first().cloned().map(|timer| delete(first, timer)));
     } else if added.is_empty() && void.is_empty() {

@@ -458,3 +458,17 @@ fn an_outage_counts_unless_the_machine_has_booted_since() {
         assert_eq!(scene.get("k").unwrap().len(), usize::from(boots));
     }
 }
+
+#[test]
+fn a_timer_that_does_nothing_is_skipped_as_unchanged() {
+    let mut scene = Scene::new();
+    let first = scene.commit(Commit::new().put(1, "k", "").expire_after(2 * STEP)).unwrap();
+    let timer = |key: &'static str, after| {
+        let op = Op::DeleteAfter { shard: 1, key: key.into(), after, is_appended: false };
+        scene.commit(Commit { skip_unchanged: true, ..Commit::new().op(op) }).unwrap().root_seq
+    };
+    assert_eq!([timer("absent", STEP), timer("k", 3 * STEP)], [first.seq; 2]);
+    assert_eq!(timer("k", STEP), first.seq + 1);
+    scene.tend();
+    scene.check_index();
+}

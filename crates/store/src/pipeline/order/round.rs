@@ -439,6 +439,9 @@ impl<'a> Round<'a> {
             }
         }
         .is_some();
+        if encoded.is_empty() {
+            return Ok(Verdict::Unchanged);
+        }
         if encoded.has_puts && pipeline.shared.governor.refuses() {
             pipeline.shared.emit(Event::Full);
             let message = "checkpoints keep failing, and a restart could not replay more; \
