@@ -21,8 +21,10 @@ import statistics
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from pools import Pool
 
@@ -148,12 +150,24 @@ def light_load(names: list[str]) -> None:
             print(sent, time.monotonic() - sent, file=waits)
 
 
+def threads_of(pid: int) -> Counter[str]:
+    """Their CPU in seconds, by name."""
+    spent: Counter[str] = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            nanoseconds = (task / "schedstat").read_text().split()[0]
+            spent[(task / "comm").read_text().strip()] += int(nanoseconds) / 1e9
+    return spent
+
+
 def watch() -> tuple[float, float]:
     """The cores that partition 0's leader takes, and the p99 of the light load in ms."""
     pid, began = pool.children[pool.leader()].pid, time.monotonic()
-    before = usage.cpu_seconds(pid)
+    before, by_thread = usage.cpu_seconds(pid), threads_of(pid)
     time.sleep(WATCH_S)
     cores = (usage.cpu_seconds(pid) - before) / (time.monotonic() - began)
+    busiest = (threads_of(pid) - by_thread).most_common(4)
+    say(", ".join(f"{name} takes {spent / WATCH_S:.3f} cores" for name, spent in busiest))
     noted = (it.split() for it in WAITS.read_text().splitlines()[:-1])
     waits = [float(wait) for sent, wait in noted if float(sent) >= began]
     return cores, 1e3 * statistics.quantiles(waits, n=100)[98] if len(waits) > 1 else math.inf
