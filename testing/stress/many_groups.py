@@ -272,7 +272,7 @@ send(users[2 * FIFTH :], receivers[:WAITING], "late")
 time.sleep(WATCH_S)
 row(f"A leader with {WAITING} letters for a dead partition", idle_cores(), 0.05, "cores")
 row(f"Others' p99 meanwhile, against {usual:.1f} ms", watch()[1] / usual, 2, "times")
-says = "letters to partition 1 wait" in call("cluster", "status", *pool.at).stdout
+says = "letters wait: those to partition 1" in call("cluster", "status", *pool.at).stdout
 rows.append(("`cluster status` says that they wait", "yes" if says else "no", "", says))
 pool.start(*pool.nodes(1))
 say(f"they arrive in {seconds(lambda: await_letters(receivers[:WAITING], 'late')):.0f} s")

@@ -137,9 +137,6 @@ pub trait Replica: Send + Sync + 'static {
     /// Takes what is now wrong with its scheduled backups, if anything, to tell operators.
     fn note_backup_fault(&self, _fault: Option<String>) {}
 
-    /// Takes which of its groups' letters have waited for long and why, if any have, to tell operators.
-    fn note_waiting_letters(&self, _why: Option<String>) {}
-
     /// Takes why some of a leader's own work waits, or that it no longer does, to tell operators. Say so
     /// again at each try.
     fn note_wait(&self, _what: &'static str, _why: Option<String>) {}

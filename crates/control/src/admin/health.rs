@@ -53,9 +53,6 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
     if let Some(why) = leader.map(|leader| &leader.unlisted).filter(|why| !why.is_empty()) {
         found.push((Severity::Warning, format!("no node can gain a vote for now: {why}")));
     }
-    if let Some(why) = leader.map(|leader| &leader.waiting_letters).filter(|why| !why.is_empty()) {
-        found.push((Severity::Warning, why.clone()));
-    }
     found.extend(leader.iter().flat_map(|it| &it.waits).map(|it| (Severity::Warning, it.clone())));
     found.extend(leader.and_then(awaited_word).map(|message| (Severity::Warning, message)));
     found.extend(disagreement(reports).map(|message| (Severity::Critical, message)));

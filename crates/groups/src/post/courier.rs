@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use shardroot_types::{
-    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Level, Op, Page, Read, Scan, Seq,
+    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Level, Op, Page, Read, Reads, Scan, Seq,
 };
 
 use super::book::Book;
@@ -135,15 +135,24 @@ impl<F: Fleet> Round<'_, F> {
 
     /// Reads the first letters that the receiver may lack.
     pub async fn collect(&self) -> Result<Page> {
-        let ((site, seat), pool) = (self.from, &self.courier.pool);
+        let (site, pool) = (self.from.0, &self.courier.pool);
+        Self::collected(pool.read(site.partition, Some(site.origin), self.scans()).await?.1)
+    }
+
+    /// What that reads in the sender's store.
+    pub fn scans(&self) -> Vec<Read> {
+        let seat = self.from.1;
         let after = |outbox: &Outbox| {
             let scan = outbox.after(seat.copy, self.delivered.map_or(0, |it| it.last.id));
             Read::Scan(Scan { limit: ROUND.0, max_bytes: ROUND.1, ..scan })
         };
         // Disowned letters share its marks, so none may be passed. One read shows each in one place.
         let disowned = self.outbox.sender_name().map(|_| after(&self.outbox.disowned()));
-        let reads = disowned.into_iter().chain([after(self.outbox)]).collect();
-        let (_, mut reads) = pool.read(site.partition, Some(site.origin), reads).await?;
+        disowned.into_iter().chain([after(self.outbox)]).collect()
+    }
+
+    /// The letters among the answers to those.
+    pub fn collected(mut reads: Reads) -> Result<Page> {
         let own = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
         Ok(match (reads.answers.pop(), own.entries.first()) {
             (Some(Answer::Page(earlier)), Some(next)) if !earlier.entries.is_empty() => {

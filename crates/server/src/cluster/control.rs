@@ -321,7 +321,6 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         saved_head,
         taken_over_at,
         unlisted_partitions: Vec::new(),
-        waiting_letters: shared.waiting_letters.lock().clone().unwrap_or_default(),
         lag_ms: standing.lag_ms(shared.staleness()),
         sides: shared.process.sides().encode(),
         restoring,

@@ -142,8 +142,6 @@ struct Shared {
     vouched: SetOnce<()>,
     /// See [`Replica::note_backup_fault`].
     backup_fault: parking_lot::Mutex<Option<String>>,
-    /// See [`Replica::note_waiting_letters`].
-    waiting_letters: parking_lot::Mutex<Option<String>>,
     /// See [`Replica::note_wait`].
     waits: waits::Waits,
     /// See [`Metered`].
@@ -186,7 +184,6 @@ impl Member {
             attendance: SetOnce::new(),
             vouched: SetOnce::new(),
             backup_fault: Default::default(),
-            waiting_letters: <_>::default(),
             waits: Default::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
@@ -409,10 +406,6 @@ impl Replica for Member {
 
     fn note_backup_fault(&self, fault: Option<String>) {
         *self.0.backup_fault.lock() = fault;
-    }
-
-    fn note_waiting_letters(&self, why: Option<String>) {
-        *self.0.waiting_letters.lock() = why;
     }
 
     fn cluster_map(&self) -> Arc<pb::ClusterMap> {

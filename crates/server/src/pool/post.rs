@@ -19,10 +19,10 @@ use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{
-    CATALOGUE, Courier, Fault, Filed, Host, Letters, Outbox, Pool, Positions, ROUND_BYTES,
+    CATALOGUE, Courier, Fault, Filed, Host, Letters, Outbox, Pool, Positions, ROUND_BYTES, Round,
     weight_of,
 };
-use shardroot_store::{Bytes, Commit, Use};
+use shardroot_store::{Bytes, Commit, Page, Use};
 use shardroot_wire::pb::Role;
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
@@ -38,6 +38,8 @@ use crate::service::{Service, blocking};
 const COURIERS: usize = 512;
 /// About the most memory that their letters take.
 const CARRIED: usize = 24 << 20;
+/// A round reads so much before it knows whether it has room.
+const FEW_BYTES: usize = 32 << 10;
 /// A commit with more letters than this does not have them pass a backlog.
 const FEW_LETTERS: usize = 16;
 /// Beyond so many outboxes that it has yet to put in line, they are left to a search.
@@ -48,7 +50,8 @@ const REVIVALS_EVERY: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(200);
 /// How often it looks whether the receivers of those have moved.
 const SORT_EVERY: Duration = Duration::from_secs(1);
-/// `cluster status` tells of letters that have waited so long.
+const WAIT: &str = "letters wait";
+/// The log tells of that once it has lasted so long.
 const LONG: Duration = Duration::from_secs(5);
 const HINTS_EVERY: Duration = Duration::from_secs(60);
 /// A commit whose outcome was unknown may be saved later, and a kept letter may come to be secured.
@@ -251,13 +254,13 @@ impl Office<'_> {
                     }
                     lines.tick(Instant::now());
                     due.note_letters();
-                    let report = report(&lines);
+                    self.service.replica.note_wait(WAIT, report(&lines, Duration::ZERO));
+                    let report = report(&lines, LONG);
                     match (&report, std::mem::replace(&mut has_reported, report.is_some())) {
-                        (Some(report), false) => tracing::warn!("{report}"),
+                        (Some(report), false) => tracing::warn!("{WAIT}: {report}"),
                         (None, true) => tracing::info!("no letter waits any more"),
                         _ => {}
                     }
-                    self.service.replica.note_waiting_letters(report);
                 }
                 Some(first) = running.next() => {
                     let mut ended = vec![first];
@@ -298,6 +301,13 @@ impl Office<'_> {
         let delivered = async {
             let round = self.courier.begin(view.survey.site, seat, outbox).await?;
             let holder = Some(round.partition());
+            // Most rounds have little, and few at a time can have room for the most.
+            if let Some(letters) = self.at_hand(view.survey.site, &round)
+                && let Some(_share) =
+                    carried.try_take(holder, letters.entries.iter().map(weight_of).sum())
+            {
+                return round.deliver(letters).await;
+            }
             let mut share = carried.take(holder, ROUND_BYTES).await;
             let mut letters = round.collect().await?;
             // Many small letters take more than their bytes. It may not wait for room while it holds some.
@@ -317,20 +327,27 @@ impl Office<'_> {
             round.deliver(letters).await
         };
         delivered.await.map_err(|fault: Fault| {
-            tracing::debug!("letters wait: {fault}");
+            tracing::debug!("{WAIT}: {fault}");
             fault.to_string()
         })
     }
+
+    /// The letters of `round`, if they are few and need no disk. Its beginning has passed a barrier.
+    fn at_hand(&self, site: Site, round: &Round<'_, Carrier>) -> Option<Page> {
+        let store = self.service.serving(&<_>::default()).ok();
+        let store = store.filter(|it| site.origin == it.info().into())?;
+        Round::<Carrier>::collected(store.read_cached_up_to(&round.scans(), FEW_BYTES).ok()??).ok()
+    }
 }
 
-/// Which letters have waited for long and why.
-fn report(lines: &Lines) -> Option<String> {
-    let mut troubles = lines.troubles(LONG);
+/// Which letters have waited so `long`, and why.
+fn report(lines: &Lines, long: Duration) -> Option<String> {
+    let mut troubles = lines.troubles(long);
     let (holder, why) = troubles.next()?;
     let to = holder.map_or("groups that it cannot find".into(), map::name);
     Some(match troubles.count() {
-        0 => format!("letters to {to} wait: {why}"),
-        more => format!("letters to {to} and {more} more partitions wait: {why}"),
+        0 => format!("those to {to}: {why}"),
+        more => format!("those to {to} and {more} more: {why}"),
     })
 }
 
