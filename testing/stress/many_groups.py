@@ -167,16 +167,18 @@ def watch() -> tuple[float, float]:
     time.sleep(WATCH_S)
     cores = (usage.cpu_seconds(pid) - before) / (time.monotonic() - began)
     busiest = (threads_of(pid) - by_thread).most_common(4)
-    say(", ".join(f"{name} takes {spent / WATCH_S:.3f} cores" for name, spent in busiest))
+    lasting = ", ".join(f"{name} {spent / WATCH_S:.3f}" for name, spent in busiest)
+    say(f"the leader takes {cores:.3f} cores, and of its lasting threads {lasting}")
     noted = (it.split() for it in WAITS.read_text().splitlines()[:-1])
     waits = [float(wait) for sent, wait in noted if float(sent) >= began]
     return cores, 1e3 * statistics.quantiles(waits, n=100)[98] if len(waits) > 1 else math.inf
 
 
-def idle_cores() -> float:
+def idle_cores(spells: int = 1) -> float:
+    """In the last of so many. A store goes on flushing for a while after many writes."""
     os.kill(load.pid, signal.SIGSTOP)
     try:
-        return watch()[0]
+        return [watch()[0] for _ in range(spells)][-1]
     finally:
         os.kill(load.pid, signal.SIGCONT)
 
@@ -246,9 +248,8 @@ say(f"{HOLDS} holds")
 send(senders, receivers, "kept")
 await_letters(receivers, "kept")
 say(f"{FIFTH} letters kept")
-time.sleep(WATCH_S)
 
-row("An idle leader", idle_cores(), 0.05, "cores")
+row("An idle leader", idle_cores(5), 0.05, "cores")
 erasure = erase(many)
 row("`erase` of one user", erasure, 1, "s")
 row("The same, against a thousand groups", erasure / usual_erasure, 2, "times")
@@ -269,8 +270,7 @@ time.sleep(WATCH_S)
 usual = watch()[1]
 pool.kill(*pool.nodes(1))
 send(users[2 * FIFTH :], receivers[:WAITING], "late")
-time.sleep(WATCH_S)
-row(f"A leader with {WAITING} letters for a dead partition", idle_cores(), 0.05, "cores")
+row(f"A leader with {WAITING} letters for a dead partition", idle_cores(5), 0.05, "cores")
 row(f"Others' p99 meanwhile, against {usual:.1f} ms", watch()[1] / usual, 2, "times")
 says = "letters wait: those to partition 1" in call("cluster", "status", *pool.at).stdout
 rows.append(("`cluster status` says that they wait", "yes" if says else "no", "", says))
