@@ -160,12 +160,12 @@ async fn small_deletes_of_held_groups_keep_it_there_whatever_they_preserve_or_pa
     };
     let value = noise(0);
     for n in 0..CALLERS {
-        for key in ["a", "b", "c"] {
-            commit(n, Commit::new().put(0, key, value.clone())).await;
+        for key in 0..24 {
+            commit(n, Commit::new().put(0, key.to_string(), value.slice(..1 << 20))).await;
         }
         pool.call(["legal-hold", "set", "--name=case", &format!("--group=g{n}")]).run().success();
     }
-    let all = || Commit::new().delete(0, "a").delete(0, "b").delete(0, "c");
+    let all = || (0..24).fold(Commit::new(), |all, key| all.delete(0, key.to_string()));
     join_all((0..CALLERS).map(|n| commit(n, all()))).await;
     assert_within_bound(pool.nodes[0]["pid"].as_u64().unwrap(), "deletes under a hold");
 

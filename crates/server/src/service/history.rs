@@ -5,12 +5,12 @@
 mod fan;
 mod feeds;
 
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
-use shardroot_store::{Bytes, Memory, Seq, Store, Use};
+use shardroot_store::{Memory, Seq, Store, Use};
 use shardroot_wire::{pb, status_of};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -18,11 +18,12 @@ use tonic::Status;
 
 use super::parcel::Parcel;
 use super::relay::{Copy, is_damage};
+use super::rope::Rope;
 use super::{Service, blocking_in_turn};
 
 /// The size of a dump's chunks and of the feed's batches.
 pub(super) const CHUNK_BYTES: usize = 512 << 10;
-const MEMORY: u64 = 64 << 20;
+const MEMORY: RangeInclusive<u64> = 16 << 20..=64 << 20;
 /// The most dumps, proofs and feeds that may be reading at one moment.
 const READERS: usize = 8;
 /// The most of those that may be building a message. Its size is known only then, so each may take
@@ -62,6 +63,12 @@ impl Deref for SharedSnapshot {
     }
 }
 
+/// An observer's caches come on top of the budget of its `store`, so a small one gets small ones.
+fn options_beside(store: &Store) -> ObserverOptions {
+    let memory = 4 * store.memory().limit(Use::Watchers);
+    ObserverOptions { memory: memory.clamp(*MEMORY.start(), *MEMORY.end()) }
+}
+
 impl View {
     fn is_of(&self, store: &Store) -> bool {
         self.fence == store.fence() && self.observer.info() == store.info()
@@ -79,7 +86,7 @@ impl History {
         if let Some(view) = shared.upgrade().filter(|view| view.is_of(store)) {
             return Ok(view);
         }
-        let options = ObserverOptions { memory: MEMORY };
+        let options = options_beside(store);
         let store = store.clone();
         let open = move || {
             Observer::of_saved(&store, options).inspect_err(|error| store.report_damage(error))
@@ -120,7 +127,7 @@ impl Service {
     ) -> Result<Seq, Status> {
         let store = self.for_reads(header).await?;
         // Not the shared one. Only the latest manifest can date the last commit that a purge took.
-        let open = move || Observer::of_saved(&store, ObserverOptions { memory: MEMORY });
+        let open = move || Observer::of_saved(&store, options_beside(&store));
         let seq = self.read_history(move || open()?.seq_at(wall_micros)).await?;
         // The epoch may have ended meanwhile.
         self.serving(header).map(|_| seq)
@@ -136,10 +143,10 @@ impl Service {
     }
 
     /// Runs `work`, which gives a framed message, once there is room for a usual one.
-    pub(super) async fn build<T: Send + 'static>(
+    pub(super) async fn build<F: Into<Rope> + Send + 'static, T: Send + 'static>(
         &self,
         memory: &Memory,
-        work: impl FnOnce() -> shardroot_store::Result<(Bytes, T)> + Send + 'static,
+        work: impl FnOnce() -> shardroot_store::Result<(F, T)> + Send + 'static,
     ) -> Result<(Parcel, T), Status> {
         let _turn = self.history.builders.acquire().await;
         let charge = memory.charge(Use::Watchers, 2 * CHUNK_BYTES as u64).await;

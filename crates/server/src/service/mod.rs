@@ -26,6 +26,7 @@ mod reads;
 mod relay;
 mod replies;
 mod reply_queue;
+mod rope;
 mod rpc;
 mod scan_stream;
 mod singles;

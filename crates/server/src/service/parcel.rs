@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::Sender;
+use super::rope::Rope;
 use crate::net::frame;
 
 const PIECE_BYTES: usize = 32 << 10;
@@ -25,14 +26,15 @@ pub(super) fn left<E>(_: E) -> Status {
 
 /// A framed message, and its charge.
 pub(super) struct Parcel {
-    framed: Bytes,
+    framed: Rope,
     memory: Memory,
     _charge: Charge,
 }
 
 impl Parcel {
     /// `charge` was an estimate, taken before the message was built.
-    pub fn new(framed: Bytes, memory: &Memory, mut charge: Charge) -> Self {
+    pub fn new(framed: impl Into<Rope>, memory: &Memory, mut charge: Charge) -> Self {
+        let framed = framed.into();
         charge.resize(framed.len() as u64);
         Self { framed, memory: memory.clone(), _charge: charge }
     }
@@ -58,8 +60,13 @@ impl Parcel {
     }
 
     /// The hash of its first `bytes`.
-    pub fn hash_of(&self, bytes: usize) -> blake3::Hash {
-        blake3::hash(&self.framed[..bytes.min(self.framed.len())])
+    pub fn hash_of(&self, mut bytes: usize) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        for piece in self.framed.after(0) {
+            hasher.update(&piece[..bytes.min(piece.len())]);
+            bytes = bytes.saturating_sub(piece.len());
+        }
+        hasher.finalize()
     }
 
     async fn send_from(
@@ -68,7 +75,8 @@ impl Parcel {
         patience: Duration,
         sender: &Sender<Bytes>,
     ) -> Result<bool, Status> {
-        for piece in self.framed[*sent..].chunks(PIECE_BYTES) {
+        let pieces = self.framed.after(*sent).flat_map(|it| it.chunks(PIECE_BYTES));
+        for piece in Vec::from_iter(pieces) {
             let place = loop {
                 match timeout(patience, sender.reserve()).await {
                     Ok(place) => break place.map_err(left)?,

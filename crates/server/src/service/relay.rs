@@ -203,7 +203,9 @@ pub(super) async fn pass_on(
         {
             end = next.map(|message| framed.extend_from_slice(&frame(&message)));
         }
-        Parcel::new(framed.into(), memory, memory.force(Use::Watchers, 0)).send(sender).await?;
+        Parcel::new(Bytes::from(framed), memory, memory.force(Use::Watchers, 0))
+            .send(sender)
+            .await?;
         end.map_err(cut)?;
     }
     Ok(())

@@ -17,6 +17,7 @@ use crate::net::{Framed, frame};
 use crate::pool::Form;
 use crate::service::parcel::Parcel;
 use crate::service::relay::{Copy, is_lack, pass_on};
+use crate::service::rope::Rope;
 use crate::service::{Sender, Service};
 
 /// A feed that finds less than this in a read of some megabytes goes back to sharing its reads.
@@ -185,12 +186,16 @@ impl Following<'_> {
         loop {
             let (memory, head) = self.service.vouch_for(&self.view, self.header).await?;
             let (form, after) = (self.form.clone(), self.sent.seq);
+            let share = memory.limit(Use::Watchers) as usize;
             let next = move || {
                 let batch = form.batch(feed.advance(CHUNK_BYTES)?);
                 let (cursor, line) = (text(feed.cursor()), feed.cursor().line);
+                let batch = pb::ChangeBatch { cursor, line, after_seq: Some(after), ..batch };
+                // Shared values keep their whole records, so only the few messages beyond the share do that.
+                let bytes = batch.encoded_len();
                 let framed =
-                    frame(&pb::ChangeBatch { cursor, line, after_seq: Some(after), ..batch });
-                Ok((framed.clone(), (framed.len(), feed)))
+                    if bytes > share { Rope::framing(&batch) } else { frame(&batch).into() };
+                Ok((framed, (bytes, feed)))
             };
             let (batch, bytes);
             (batch, (bytes, feed)) = self.service.build(&memory, next).await?;
