@@ -16,6 +16,8 @@ use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, fit, no_room};
 
 /// Each attempt may hold this many times as much as the last, so those that fail cost little.
 const GROWTH: usize = 8;
+/// A query of more parts than this costs so much to decode that its second attempt is its last.
+const MOST_REPEATED: usize = 8192;
 /// With this much room an attempt may hold anything that the limits allow.
 const WHOLE: usize = limits::READ_BYTES + limits::VALUE_BYTES;
 /// What a part of a query takes once it is decoded, parsed and answered, besides its keys and values.
@@ -55,12 +57,12 @@ pub(super) async fn room_to_decode(memory: &Memory, bytes: usize, parts: usize) 
 }
 
 /// Makes `attempt`s, each told the most that it may hold, until an answer fits its room. A small one
-/// comes with none. `wanted` is the size that an earlier attempt has found.
+/// comes with none. `wanted` is the size that an earlier attempt has found, and `parts` those of a wide query.
 ///
 /// `unread` is the stream's allowance. A single call has none, and is refused if its answer finds no room.
 pub(super) async fn with_room<F: Future<Output = Attempt>>(
     (memory, unread): (&Memory, Option<&Allowance>),
-    mut wanted: Option<usize>,
+    (mut wanted, parts): (Option<usize>, usize),
     mut attempt: impl FnMut(usize) -> F,
     encode: impl FnOnce(Reads, usize) -> Framed,
 ) -> Result<(Framed, Option<Room>), Status> {
@@ -73,7 +75,8 @@ pub(super) async fn with_room<F: Future<Output = Attempt>>(
         };
         let most = wanted.unwrap_or(0).max(unreserved(memory));
         let Some(built) = attempt(if most < WHOLE { most } else { usize::MAX }).await? else {
-            wanted = Some(if most * GROWTH <= WHOLE / 2 { most * GROWTH } else { WHOLE });
+            let is_step = most * GROWTH <= WHOLE / 2 && parts <= MOST_REPEATED;
+            wanted = Some(if is_step { most * GROWTH } else { WHOLE });
             continue;
         };
         let len = response_len(&built.reads);

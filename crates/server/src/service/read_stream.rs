@@ -143,7 +143,7 @@ impl Service {
         };
         let encode = |answer, len| lone_reply(store, *tag, Ok(answer), len);
         let answer =
-            with_room((store.memory(), Some(&outlet.unread)), wanted, attempt, encode).await;
+            with_room((store.memory(), Some(&outlet.unread)), (wanted, 0), attempt, encode).await;
         outlet.send_answer((store, *tag), answer).await;
     }
 
@@ -172,7 +172,8 @@ impl Service {
             }
         };
         let encode = |answer, len| lone_reply(store, tag, Ok(answer), len);
-        let answer = with_room((store.memory(), Some(&outlet.unread)), None, attempt, encode).await;
+        let answer =
+            with_room((store.memory(), Some(&outlet.unread)), (None, parts), attempt, encode).await;
         outlet.send_answer((store, tag), answer).await;
     }
 }

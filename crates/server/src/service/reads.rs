@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::Service;
-use super::answer_room::{Attempt, Built, room_to_work};
+use super::answer_room::{Attempt, Built, room_to_work, unreserved};
 use super::answerer::{Job, Lone};
 use super::relay::{Copy, is_damage};
 
@@ -95,6 +95,10 @@ impl Service {
         header: &pb::Header,
         most: usize,
     ) -> Attempt {
+        if most > unreserved(store.memory()) {
+            // The quicker ways have been tried.
+            return self.read_cold(store, reads, header, most).await;
+        }
         // One get is less work than a change of thread.
         if let [Read::Get { .. }] = reads[..]
             && let Some(answers) = found(store.read_at_hand(&reads))?

@@ -100,7 +100,8 @@ impl Service {
             put(framed.buffer(), answers);
             framed
         };
-        let (reply, room) = with_room((memory, None), None, attempt, encode).await?;
+        let (reply, room) =
+            with_room((memory, None), (None, wide.unwrap_or(0)), attempt, encode).await?;
         let room = room.map_or_else(|| memory.force(Use::Readers, reply.len() as u64), |it| it.1);
         Ok(holding(reply.into_vec(), room))
     }
