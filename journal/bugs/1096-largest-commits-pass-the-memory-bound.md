@@ -28,7 +28,10 @@ The nodes went from 241, 156 and 151 MiB to 214, 138 and 139, both under the tra
 **What failed.** A feed's changes shared large values with their batch. The peak was still 241 and 228 MiB, and the other two nodes had about 150, so that was undone.
 Dropping the commit without copying its name freed nothing.
 
-**Left to try.** Decode one large record at a time, and let the feeds' messages share it. Show the trees the entry, so that the draft can go.
-A condition's key is still a slice of its request. Even so, a commit, a feed and a merge together would be near the bound, so they may need common turns.
+**Fixed since,** with bug 1821. Feeds decode a large record once, and their messages share its values. The entry takes the draft's place. A stream's next large commit waits with its sender.
+With one caller the nodes then peaked at 162, 153 and 153 MiB, in a barely optimized build. That is too near 144 for an expected failure, so the script now has four callers.
+
+**Left to try.** A follower's trace had 61 MiB of receiving buffers, 30 of logs, and up to 46 for a flush and a merge. The leader's has a commit that arrives, one that is taken, and a feed's record.
+Those need common turns. That was not built, since a slow merge would then hold up flushes, and a slow feed commits. A table's writer could also copy a large value once, and not three times.
 
 Expected to fail: promise/largest-commits-pass-the-memory-bound

@@ -312,7 +312,7 @@ so a bug that touches two areas stands under only one.
 - [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md) After a restore and a plain load of one lane, a replayed letter applies twice
 - [1972](1972-replay-of-an-old-releases-commit-doubles-its-letter.md) A replay after a group's restore doubled a letter that 0.6.0 had posted
 
-## Retention, timers and holds (114)
+## Retention, timers and holds (115)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -428,6 +428,7 @@ so a bug that touches two areas stands under only one.
 - [1975](1975-short-outage-sets-the-timers-clock-back.md) A short outage sets the partition's clock back, so every timer is late by that much
 - [1982](1982-timer-that-does-nothing-is-written-and-synced.md) A timer that does nothing is written and synced, even with `skip_unchanged`
 - [1989](1989-reads-that-keep-coming-for-late-timers-stall-other-groups.md) Reads that keep coming for one group's late timers stall the client's other groups for seconds
+- [1995](1995-timers-fall-behind-on-an-overloaded-leader.md) Timers fall behind without end on an overloaded leader
 
 ## Certificates and audit (33)
 

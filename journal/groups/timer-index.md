@@ -48,7 +48,7 @@ The first guess was that one look-up a put would not show. It made bulk puts thr
 
 **A commit that sets a timer takes nearly twice the CPU,** in this heavily batched setting. It writes three keys for one.
 
-**A flood is three times as slow.** 300,000 timers of one group were gone after 9.5 and 10.0 s, against 3.6 and 2.9. The profile is flat, and has look-ups in tables and in the key cache at its top. So the timers' own conditions may now be cold, since marks bring the flush forward.
+**A flood was three times as slow,** until [bug 1906](../bugs/1906-flood-of-timers-is-slower-than-in-the-last-release.md) was traced. 300,000 timers of one group were gone after 9.5 and 10.0 s, against 3.6 and 2.9. The profile is flat, and has look-ups in tables and in the key cache at its top. So the timers' own conditions may now be cold, since marks bring the flush forward.
 The guess that it was the order stage's scan for a spent hint was wrong: with the timekeeper deleting those, it took 10.8 and 10.0 s. That change was dropped. One condition for each commit's timers is no longer enough, since a delete can end any one. But during a flood, reads and commits of the group's other keys now go on.
 
 ## The upgrade

@@ -28,3 +28,22 @@ Only the chosen one was built. The others fell on paper.
 | Charging a whole message of reads as it comes | It would hold that room across the barrier, and while its caller is slow to read its first answers |
 | A small limit on the bytes of other calls | It would refuse feeds of many lanes that work today |
 | Less room for messages that are being received | One slow sender would then hold up all other large commits. The manual also states that room |
+
+## Cost
+
+The builds before and after had the same profile, with no LTO, and ran in turn on a crowded machine. The figures are the node's CPU.
+
+| Load | Before | After |
+|---|---|---|
+| `customer` at 15,000 commits/s for 6 s, in s | 8.7, 8.8, 7.0 | 8.6, 8.6, 7.3 |
+| A read of 2,000 keys, in ms | 6.5 | 5.8 |
+| A read of one value of 8 MiB | 7.8 | 4.0 |
+| A read of seven | 72 | 65 |
+| A read of 100,000 keys of 200 bytes | 210 | 717 at first |
+
+That last one was decoded three times, and read from the cache and again from the disk at each size. Now it is tried twice.
+
+## Wrong guesses
+
+Bug 1821 looked like a want of room for arriving commits, but with that room its leader still took 209 MiB. A trace of the heap showed that most of the messages had been answered long before, and were kept by one slice each.
+A charge that is tied to a message's bytes was therefore dropped: one such slice would have stopped all large commits.

@@ -335,7 +335,7 @@ The scripts of 1776, 1824 and 1826 press harder, under the same limits (bug 1964
 
 The test of a client that knows of a recreation no longer sets its scene within 500 ms (bug 1968). Nobody else has read that.
 
-**Weaker:** the expected failure of 1906 may now pass in CI (fault 1969).
+**Weaker:** the expected failure of 1906 could pass in CI (fault 1969). That bug is fixed, and its test counts operations.
 
 The script of 1807 wipes the node that `grow` names, and grows again, as the manual now says. The scripts of 1808 and 1809 became steps of `testing/kubernetes`.
 For bugs 1956 and 1967, and not yet read by anyone else:

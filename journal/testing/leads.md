@@ -306,7 +306,7 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1917 | the operator's tools | Keys expired up to 44 s late around reboots. |
 | 1918 | the callers' fixes | `dump --dir` says "no node runs here" while a node that doubts its disk runs there. |
 | 1919 | the callers' fixes | 100,000 guarded deletes over 990 lanes count as 399,999 parts, where the manual suggests 200,990. |
-| 1920 | the fixes of retries and holds | 16 held groups each deleted a range of 28 MB at once. The node took 189 MiB against a bound of 160, and another group's commit waited 4.9 s. See 1825. |
+| 1920 | the fixes of retries and holds | 16 held groups each deleted a range of 28 MB at once. The node took 189 MiB against a bound of 160, and another group's commit waited 4.9 s. See 1825, whose fix covers it. |
 | 1923 | the regions' fixes | At level 5 an upgraded leader takes a `delete_range` under a hold, and one of 0.6.0 refuses it. The values were preserved. |
 | 1924 | the regions' fixes | `cluster restore --dry-run` with no topology prints the saved zones, and the real run takes the nodes' own. |
 | 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
