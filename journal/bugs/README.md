@@ -4,7 +4,7 @@
 so a bug that touches two areas stands under only one.
 [Known issues](../../docs/known-issues.md) lists those that are still open.
 
-## Backups and restores (203)
+## Backups and restores (204)
 
 - [17](017-schedule-stops-after-crash.md) Scheduled backups stopped in silence after a crash
 - [18](018-time-zone-ignored.md) A time's offset was dropped if it had a fraction
@@ -202,6 +202,7 @@ so a bug that touches two areas stands under only one.
 - [1882](1882-second-restore-of-a-group-lets-a-repeat-apply-twice.md) After a group was restored twice, a repeat applied a second time
 - [1886](1886-replay-after-a-groups-restore-doubles-its-letter.md) After one group was restored, a late replay delivered its letter twice
 - [1905](1905-restore-after-a-move-brings-back-an-expired-message.md) A restore to before a move brought back a message that had disappeared
+- [1913](1913-restore-in-the-standby-region-keeps-the-old-order.md) A restore in the standby region kept the old order of regions
 - [1926](1926-refused-later-backup-stops-an-earlier-ones-restore.md) A later backup that was refused stopped the restore of an earlier one
 - [1927](1927-test-of-secured-holds-removes-its-backups.md) A test of secured holds removes their backups
 - [1931](1931-restore-to-a-moment-of-doubt-lets-a-repeat-apply-twice.md) After a group is restored to a moment at which a commit's key was in doubt, the repeat of that commit applies a second time
@@ -868,7 +869,7 @@ so a bug that touches two areas stands under only one.
 - [1987](1987-pipelined-keyed-try-applies-late.md) A keyed try that waits behind pipelined requests applies a second time
 - [1994](1994-fixed-callers-are-refused-beside-slow-disks.md) A fixed number of callers is refused as an overload while disks are very slow
 
-## Clients and the gateway (88)
+## Clients and the gateway (89)
 
 - [41](041-python-close-hides-outcome.md) Python's `close` hid the outcome of a commit in flight
 - [61](061-client-misses-growth.md) Clients of a one-node partition missed its growth
@@ -957,6 +958,7 @@ so a bug that touches two areas stands under only one.
 - [1900](1900-new-gateway-takes-a-saved-commit-for-another.md) Across the upgrade, a gateway takes the repeat of a saved keyed commit for another commit
 - [1943](1943-keyed-try-of-a-suspended-gateway-applies-late.md) A suspended gateway's keyed try outlived its record, and applied twice
 - [1978](1978-far-client-sheds-for-ever-after-a-slow-spell.md) After one slow spell, a client whose commits take over 250 ms refuses most of them for good
+- [1984](1984-far-client-is-held-to-one-window.md) After a planned switch, a busy client failed requests
 - [1990](1990-mirror-ends-while-its-client-sheds-reads.md) A group's mirror ends at once if its client is shedding reads
 
 ## Upgrades (11)

@@ -299,7 +299,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1910 | the core | Behind 1.5 million outboxes, a letter between two other groups had not arrived after 30 s. Fixed with 1869. |
 | 1911 | the clients | A read that the client's own certificate does not allow is `refused` in `apply`, where such a commit is `invalid`. On 0.6.0. |
 | 1912 | the clients | A second `load --group` of a dump with ages changes the root and the versions. The manual says that it changes nothing. |
-| 1913 | the operator's tools | After a `cluster restore` beside the old catalogue, onto the old standby region's zones, the old order of regions stays, and `region add` is refused until `region remove`. |
 | 1914 | the operator's tools | Just after one `cluster restore` with kept letters, two dumps failed with "letters on their way". |
 | 1915 | the operator's tools | A purge beside a retirement's end failed with "that partition has been retired". |
 | 1916 | the operator's tools | `backup check` passes with `leases/` removed, though `--at` is then refused for the idle time since the last backup. |
@@ -308,7 +307,7 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1919 | the callers' fixes | 100,000 guarded deletes over 990 lanes count as 399,999 parts, where the manual suggests 200,990. |
 | 1920 | the fixes of retries and holds | 16 held groups each deleted a range of 28 MB at once. The node took 189 MiB against a bound of 160, and another group's commit waited 4.9 s. See 1825, whose fix covers it. |
 | 1923 | the regions' fixes | At level 5 an upgraded leader takes a `delete_range` under a hold, and one of 0.6.0 refuses it. The values were preserved. |
-| 1924 | the regions' fixes | `cluster restore --dry-run` with no topology prints the saved zones, and the real run takes the nodes' own. |
+| 1924 | the regions' fixes | `cluster restore --dry-run` with no topology prints the saved zones, and the real run takes the nodes' own. It promises to call no node, so it cannot know, and now says so. |
 | 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
 | 1889 | CI | At a load of 100, `lose/abandoned-recovery-keeps-the-backups` met a second fork after its take-over. It held in five more runs |
 | 1897 | the control simulation | `control-sim`'s operator never gives `cluster replace --off` for a second replacement in the catalogue, so some seeds of its forced recoveries fail, on 0.6.0 too |
@@ -319,4 +318,5 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1962 | the tester of the fixes | A node wrote two tables of a shard 8 to 20 s after its last commit, probably for a late flush. By reading, reads may also starve while commits keep catching up on a slow disk |
 | 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
 | 1986 | [light partitions](../replication/light-partitions.md#a-wrong-guess-the-bar-needs-no-limit) | `sick_nodes.py --rate 1000` failed `death` and `starvation` on its reads' p99, on shared cores. In a second pair of runs this release passed both and 0.6.0 failed both. With no fault that p99 went from 1.1 to 10 ms between seconds, where the script allows a factor of two. It needs quiet cores |
+| 1984 | [a planned switch](../bugs/1984-far-client-is-held-to-one-window.md) | A switch at 25,000 commits/s failed requests of four clients. One cause is fixed, which alone does not explain that run |
 | 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |

@@ -48,6 +48,14 @@ pub fn give(map: &mut ClusterMap, order: Regions, random: u64) {
     }
 }
 
+/// Makes the standby region the only one, if every partition has been restored there.
+pub fn follow_restore(map: &mut ClusterMap, random: u64) {
+    if let Some(order) = map.with_standby().filter(|_| active_zones(map).is_empty()) {
+        let active = order.standby.clone();
+        give(map, Regions { active, ..Regions::default() }, random);
+    }
+}
+
 /// `order`, as a replica takes it.
 pub fn for_replicas(order: &Regions) -> shardroot_replication::Regions {
     let standby = Some(order.standby.clone()).filter(|name| !name.is_empty());

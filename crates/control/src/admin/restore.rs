@@ -21,7 +21,7 @@ use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::seeding::Overrides;
 use super::topology::{Machine, Topology, check_partition, place};
 use super::{catalogue, create, init, zones};
-use crate::map;
+use crate::{map, regions};
 
 /// How often nodes are asked to restore, if they keep coming back without what they had.
 const ROUNDS: usize = 3;
@@ -145,6 +145,11 @@ impl Restore<'_> {
         try_join_all(created.map(|it| create::settled(fleet, it, patience, serves))).await?;
         // From now on the same command is a new restore, which these nodes refuse once they have gone on.
         map.placements.iter_mut().for_each(|placement| placement.intent = None);
+        // An old catalogue has the last order of regions.
+        let mut known = map.clone();
+        fleet.learn_from(topology.catalogue.iter().map(|it| &*it.addr), &mut known).await;
+        map.regions = known.regions;
+        regions::follow_restore(&mut map, fleet.random());
         fleet.spread(&map).await;
         let found = roots.into_iter().filter_map(|(number, found)| Some((number, found?)));
         Ok((map, found.collect()))

@@ -94,10 +94,12 @@ impl State {
         self.last_call = id;
         // Most connections have one or two.
         self.calls.reserve_exact(1);
+        // One stream may bring all of a partition's reads from another region.
+        let window = if self.is_client() { Window::growing } else { Window::new };
         self.calls.push(Call {
             id,
             unread: Pieces::default(),
-            window: Window::new(self.own.call),
+            window: window(self.own.call),
             end: None,
             is_known: false,
             is_reset: false,

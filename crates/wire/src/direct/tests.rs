@@ -180,6 +180,21 @@ async fn a_node_that_holds_a_call_back_is_kept_and_its_other_calls_go_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_calls_answers_get_twice_the_window() {
+    let (mut pair, window) = (Pair::new(1 << 20, SMALL).await, CLIENTS_WINDOWS.call as usize);
+    let [mut client, mut node] = pair.call().await;
+    ready(&mut node.1).await.unwrap().send(vec![1; 8 * window].into(), None);
+    let mut taken = 0;
+    while taken < window {
+        taken += next(&mut client.0).await.unwrap().unwrap().len();
+    }
+    sleep(LONG).await;
+    let ahead = std::iter::from_fn(|| next(&mut client.0).now_or_never());
+    let ahead: usize = ahead.map(|it| it.unwrap().unwrap().len()).sum();
+    assert!(window < ahead && ahead <= 2 * window, "{ahead}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn calls_that_are_given_up_give_their_window_back() {
     let mut pair = Pair::new(1 << 20, SMALL).await;
     for turn in 0..100 {

@@ -8,11 +8,18 @@ pub struct Window {
     left: usize,
     /// Taken by the reader, and not yet given back.
     owed: usize,
+    /// What it grows by with its first credit.
+    growth: usize,
 }
 
 impl Window {
     pub fn new(size: u32) -> Self {
-        Self { left: size as usize, owed: 0 }
+        Self { left: size as usize, owed: 0, growth: 0 }
+    }
+
+    /// One that doubles once it has been seen to be busy, at no cost in packets.
+    pub fn growing(size: u32) -> Self {
+        Self { growth: size as usize, ..Self::new(size) }
     }
 
     pub fn receive(&mut self, bytes: usize) -> io::Result<()> {
@@ -30,6 +37,7 @@ impl Window {
     pub fn grant(&mut self, is_beside_data: bool) -> Option<u32> {
         let weight = if is_beside_data { 7 } else { 1 };
         (self.owed > 0 && weight * self.owed >= self.left).then(|| {
+            self.owed += std::mem::take(&mut self.growth);
             self.left += self.owed;
             std::mem::take(&mut self.owed) as u32
         })

@@ -63,6 +63,10 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
     // Without --take-over it is refused, and need not wait for any node.
     if args.topology.is_none() && args.take_over && !args.dry_run {
         topology = crate::runtime::block_on(rezone(&fleet, topology, args.patience))?;
+    } else if args.topology.is_none() && args.dry_run {
+        tracing::warn!(
+            "these are the saved zones: a real run takes each node's own --zone, and may regroup the nodes"
+        );
     }
     let restore = Restore {
         fleet: &fleet,

@@ -411,6 +411,35 @@ fn a_standby_makes_the_backups_and_a_restore_needs_its_region_added_again() {
 }
 
 #[test]
+fn a_restore_in_the_standby_region_beside_the_old_catalogue_makes_that_the_active_one() {
+    let place = tempfile::tempdir().unwrap();
+    let to = place.path().to_str().unwrap();
+    let mut rig = in_two_regions(1, false, &["--backup-every=1s", "--backup-to", to]);
+    let seq = rig.put(0, 0, "kept").run().success().last()["seq"].clone();
+    let west = Vec::from_iter((WEST..WEST + 3).map(|it| rig.addr(it)));
+    let topology = format!(
+        "cluster = 'test'\ncatalogue = {:?}\n{}[[partition]]\nnodes = {west:?}\n",
+        CATALOGUE.map(|it| rig.addr(it)),
+        zones(&rig, (WEST..WEST + 3).chain(CATALOGUE))
+    );
+    let file = rig.path("west.toml");
+    fs::write(&file, topology).unwrap();
+    let restore = || shardroot(["cluster", "restore", "--take-over", "--from", to]).args([&file]);
+    eventually("a backup has it", || {
+        restore().args(["--dry-run"]).run().lines().into_iter().find(|it| it["seq"] == seq)
+    });
+
+    let all = Vec::from_iter((0..3).chain(WEST..WEST + 3));
+    all.iter().for_each(|&machine| rig.destroy(machine));
+    rig.flags.clear();
+    rig.start_all(all);
+    restore().run().success();
+    fs::write(&file, zones(&rig, 0..3)).unwrap();
+    rig.call_at(WEST, &["cluster", "region", "add", "home"]).args([&file]).run().success();
+    assert_eq!(can_take_over(&rig)["active_region"], "west");
+}
+
+#[test]
 fn the_manual_s_drill_runs_as_it_is_written() {
     let page = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operating/regions.md");
     let text = fs::read_to_string(page).unwrap();
