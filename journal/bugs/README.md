@@ -1178,7 +1178,7 @@ so a bug that touches two areas stands under only one.
 - [1942](1942-overload-in-bursts-is-not-shed.md) An overload that came in bursts was not shed until the queue was full
 - [1951](1951-idle-stream-keeps-a-closed-stores-memory.md) An idle commit stream kept a closed store's memory and deleted files
 
-## The network (22)
+## The network (23)
 
 - [58](058-slow-links.md) Slow links carried each batch five times, or never
 - [70](070-connections-take-descriptors.md) Connections within their limit took the store's descriptors
@@ -1202,6 +1202,7 @@ so a bug that touches two areas stands under only one.
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 - [1952](1952-first-commit-on-a-forgotten-connection-stalls.md) A first commit on an idle connection that a firewall has forgotten takes 4 s
 - [1977](1977-stale-reads-behind-a-proxy-never-leave-a-silent-node.md) Behind an HTTP/2 proxy, a client with `max_stale` stays with a paused copy
+- [2000](2000-a-test-races-the-end-of-its-connection.md) A test raced the end of its connection
 
 ## The store and its disk (134)
 

@@ -355,3 +355,5 @@ Nobody else has read these yet:
 - One test and four scripts that add a plain partition to a pool give `--plain` (bug 1845).
 - The script of bug 1188 no longer dumps again after "this snapshot is gone" (bug 1929).
 The script of 1974 follows the manual's new step 1. `a_snapshot_of_some_lanes_does_not_stand_for_that_of_others` now requires a reset for a cursor of 0.6.0 (bug 1979).
+
+`a_proxys_own_bytes_are_no_sign_of_its_node` lets its first call after the outage fail (bug 2000). Nobody else has read that.

@@ -254,28 +254,39 @@ impl Traffic for Queries {
     }
 }
 
-#[tokio::test]
-async fn a_read_that_waits_for_its_own_timers_is_no_fault_of_its_stream() {
-    let client = crate::Client::new(["127.0.0.1:1"], <_>::default()).unwrap();
-    let (mut queries, mut window, now) = (Queries::new(None, 0), Window::new(), Instant::now());
-    let (done, ended) = std::sync::mpsc::channel();
-    let tags = [(); 2].map(|()| {
-        let (query, done) = (EncodedQuery::new(Vec::new(), None), done.clone());
-        let done = Box::new(move |it: Result<Reads>| done.send(it.err()).unwrap());
-        let request =
-            Request { query, done, queued: now, is_timed: false, is_hedge: false, is_routed: true };
-        window.push(Slot { request, cost: 1, deadline: now, sends: 0, is_named: true });
-        window.advance().unwrap().1
-    });
-    let mut late = Status::unavailable("");
-    use shardroot_wire::trailers::{CAUSE, LATE_TIMERS};
-    late.metadata_mut().insert(CAUSE, LATE_TIMERS.parse().unwrap());
-    let mut settle = |tag, status: Status| {
-        let result = Some(pb::reply::Result::Failure(status.into()));
-        let answers =
-            pb::AnswerBatch { replies: vec![pb::Reply { tag, result }], ..<_>::default() };
-        queries.settle(answers, &mut window, client.route(), now).is_ok()
-    };
-    assert!(settle(tags[0], late) && !settle(tags[1], Status::unavailable("")));
-    assert_eq!(Vec::from_iter(ended.try_iter()), [Some(held_up())]);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_read_that_waits_for_its_own_timers_is_no_fault_of_its_stream() {
+        let client = crate::Client::new(["127.0.0.1:1"], <_>::default()).unwrap();
+        let (mut queries, mut window, now) = (Queries::new(None, 0), Window::new(), Instant::now());
+        let (done, ended) = std::sync::mpsc::channel();
+        let tags = [(); 2].map(|()| {
+            let (query, done) = (EncodedQuery::new(Vec::new(), None), done.clone());
+            let done = Box::new(move |it: Result<Reads>| done.send(it.err()).unwrap());
+            let request = Request {
+                query,
+                done,
+                queued: now,
+                is_timed: false,
+                is_hedge: false,
+                is_routed: true,
+            };
+            window.push(Slot { request, cost: 1, deadline: now, sends: 0, is_named: true });
+            window.advance().unwrap().1
+        });
+        let mut late = Status::unavailable("");
+        use shardroot_wire::trailers::{CAUSE, LATE_TIMERS};
+        late.metadata_mut().insert(CAUSE, LATE_TIMERS.parse().unwrap());
+        let mut settle = |tag, status: Status| {
+            let result = Some(pb::reply::Result::Failure(status.into()));
+            let answers =
+                pb::AnswerBatch { replies: vec![pb::Reply { tag, result }], ..<_>::default() };
+            queries.settle(answers, &mut window, client.route(), now).is_ok()
+        };
+        assert!(settle(tags[0], late) && !settle(tags[1], Status::unavailable("")));
+        assert_eq!(Vec::from_iter(ended.try_iter()), [Some(held_up())]);
+    }
 }

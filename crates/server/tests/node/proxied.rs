@@ -145,6 +145,8 @@ async fn a_proxys_own_bytes_are_no_sign_of_its_node() {
     assert_eq!(line.received(), received);
     assert!(matches!(Error::from(answer.unwrap().unwrap_err()), Error::Unavailable(_)));
     mesh.behind.set(Flow::Open);
+    // The first may still be given the connection that is ending.
+    node.locate(pb::LocateRequest::default()).await.ok();
     node.locate(pb::LocateRequest::default()).await.unwrap();
     assert!(line.received() > received);
 }
