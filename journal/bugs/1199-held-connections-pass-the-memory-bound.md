@@ -22,4 +22,6 @@ A fix needs both of these:
 - A connection that has no gRPC call open must hold no h2. A direct one could drop it, and start it anew at both ends.
 - Windows must start at a few KiB, and grow from a room that all connections share. Direct calls could do that. h2 has no way to widen one stream's window, so plain callers need another library.
 
+[Room before bytes](../storage/room.md) does not reach this: the script still took 591 MiB. The 136 MiB for messages that are being received do not follow the budget either, and alone can pass the bound of a small one.
+
 Expected to fail: promise/held-connections-pass-the-memory-bound

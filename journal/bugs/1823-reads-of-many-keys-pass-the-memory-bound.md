@@ -13,4 +13,4 @@ Found by: the tester of the core
 
 **Test.** `each_kind_of_request_at_its_limit_keeps_a_node_within_its_bound` in `crates/cli/tests/cli/memory.rs`. The script now peaks at 100 MiB of 256.
 
-**Cost.** On a small budget the widest queries go one at a time. Their cold blocks are read by threads, and not on a ring.
+**Cost.** On a small budget the widest queries go one at a time. Their cold blocks are read by threads, and not on a ring. One with a large answer is decoded twice.

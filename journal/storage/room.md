@@ -41,7 +41,7 @@ The builds before and after had the same profile, with no LTO, and ran in turn o
 | A read of seven | 72 | 65 |
 | A read of 100,000 keys of 200 bytes | 210 | 717 at first |
 
-That last one was decoded three times, and read from the cache and again from the disk at each size. Now it is tried twice.
+That last one was decoded three times, and read from the cache and again from the disk at each size. Now it is tried twice, and took 547 ms in a barely optimized build, where the read of 2,000 keys took 11.
 
 ## Wrong guesses
 

@@ -357,3 +357,4 @@ Nobody else has read these yet:
 The script of 1974 follows the manual's new step 1. `a_snapshot_of_some_lanes_does_not_stand_for_that_of_others` now requires a reset for a cursor of 0.6.0 (bug 1979).
 
 `a_proxys_own_bytes_are_no_sign_of_its_node` lets its first call after the outage fail (bug 2000). Nobody else has read that.
+The expected failure of 1096 now has four callers, since one no longer passes the bound surely. Nobody else has read that.
