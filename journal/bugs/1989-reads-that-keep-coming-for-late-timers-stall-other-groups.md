@@ -9,8 +9,8 @@ Found by: the tester of the core
 
 **Cause.** By reading. After a second the node answers one such read `UNAVAILABLE`. `Queries::settle` (`client/src/reads.rs`) takes that for a fault of the stream. `take_answer` (`lane/stream.rs`) then sends nothing more until the node has ended the stream, which takes until the last of the waiting reads has had its second too. Then come a growing `Backoff`, a search, and the same again. Any other lasting `UNAVAILABLE` of single reads should do the same, such as a held group's timers on a full disk.
 
-**Fix.** The node marks that answer as the read's own. The stream goes on, and the router sends the read again after a pause, until its timeout. Clients and nodes of 0.6.0 behave as before.
+**Fix.** The node marks that answer as the read's own. The stream goes on, and the router sends the read again after a pause, until its timeout. That alone changed nothing in the script. The node also had to give that answer after 150 ms and not a second, probably since the client took the longer waits for an overload. The script then held, with 10 ms at most.
 
 **Test.** `a_read_that_waits_for_its_own_timers_is_no_fault_of_its_stream`.
 
-**Cost.** None.
+**Cost.** A client of 0.6.0 opens a new stream once a timer is 150 ms late, where that took a second.

@@ -3,7 +3,7 @@
 A message has 7 s to live. Its partition loses its majority for 3 s, while one other commit is under way.
 No machine boots, no clock is stepped, and all is well again 3 s before the deadline. By default both
 followers are paused. With `blip` the nodes only cannot reach each other, which shows it in every second
-round or so. With `dead` the leader is killed in the outage. With `control` there is the same outage, and no commit in it.
+round or so. With `dead` the leader falls silent before the outage ends. With `control` there is the same outage, and no commit in it.
 """
 
 import os
@@ -63,7 +63,7 @@ while len(lates) < (3 if "control" in sys.argv else 8) and max(lates, default=0)
     time.sleep(OUTAGE)
     if "dead" in sys.argv:
         [leader] = (n for n in range(3) if pool.children[n] not in followers)
-        pool.kill(leader)
+        pool.children[leader].send_signal(signal.SIGSTOP)
     outage(False)
     shown = deadline
     while (began := now()) and group.get("c/9", key):
@@ -71,7 +71,7 @@ while len(lates) < (3 if "control" in sys.argv else 8) and max(lates, default=0)
         time.sleep(0.01)
     lates.append(round(shown - deadline, 2))
     if "dead" in sys.argv:
-        pool.start(leader)
+        pool.children[leader].send_signal(signal.SIGCONT)
 verdict_now(
     max(lates) < 1, f"linearizable reads showed the key so many seconds after its deadline: {lates}"
 )

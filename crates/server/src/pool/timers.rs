@@ -130,6 +130,25 @@ impl Service {
         store: Store,
         reads: Option<&Arc<[Read]>>,
     ) -> Result<Store, Status> {
+        self.await_timers_for(PATIENCE, store, reads).await
+    }
+
+    /// The same for a query that shares its stream. Its client would take a long wait for an overload of
+    /// all, so it is soon told to ask again.
+    pub(crate) async fn await_timers_briefly(
+        &self,
+        store: Store,
+        reads: &Arc<[Read]>,
+    ) -> Result<Store, Status> {
+        self.await_timers_for(PATIENCE / 8, store, Some(reads)).await
+    }
+
+    async fn await_timers_for(
+        &self,
+        patience: Duration,
+        store: Store,
+        reads: Option<&Arc<[Read]>>,
+    ) -> Result<Store, Status> {
         let Some((deed, mut bar)) = store.deed().and_then(|it| Some((it, it.bar()?.clone())))
         else {
             return Ok(store);
@@ -138,7 +157,7 @@ impl Service {
         let (free, began) = (store.clone().under_deed(deed.with_bar(None).into()), Instant::now());
         let (mut place, mut rest) = (None, POLLS[0]);
         loop {
-            let is_last = began.elapsed() >= PATIENCE;
+            let is_last = began.elapsed() >= patience;
             if let Some(reads) = reads.cloned() {
                 let reader = store.clone();
                 if !self.read_lightly(move || reader.is_barred(&reads)).await? {

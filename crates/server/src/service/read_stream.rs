@@ -202,7 +202,7 @@ impl Query {
             tokio::spawn(async move {
                 // A read that waits for its group's timers must not take another's turn.
                 let store =
-                    match service.await_timers(alone.store.clone(), Some(&alone.reads)).await {
+                    match service.await_timers_briefly(alone.store.clone(), &alone.reads).await {
                         Err(late) if !is_damage(&late) => {
                             let reply = lone_reply(&alone.store, alone.tag, Err(late), 0);
                             return outlet.send_small(alone.store.memory(), reply).await;
