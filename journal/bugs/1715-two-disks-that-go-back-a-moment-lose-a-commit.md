@@ -19,3 +19,5 @@ A lone node is the same with one disk. The note's period only sets how wide the 
 **Test.** `lose/two-disks-that-go-back-a-moment-lose-a-commit`, which is expected to fail.
 
 **Cost.** None.
+
+**A third reader** found the proof sound, and the script shows the fault. Step 3 needs one more word: two voters that restart wait for the third. But that one may have become a learner, or come back without the commit, and then they serve in both runs. Step 1 holds for the length of a lease, which is enough.

@@ -15,3 +15,5 @@ A checkpoint at the clock's start was weighed, but a kill may come first. A read
 **Test.** `an_outage_counts_unless_the_machine_has_booted_since`, and wrong/message-outlives-its-timer-by-an-outage.
 
 **Cost.** One small write in the order stage every 10 s, once the clock runs.
+
+The case of a boot is [bug 1997](1997-timer-is-late-after-all-its-machines-boot.md).

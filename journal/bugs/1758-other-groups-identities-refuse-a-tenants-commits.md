@@ -12,3 +12,5 @@ Found by: the tester of rights and bad input
 **Test.** secure/other-groups-identities-refuse-a-tenants-commits, which is expected to fail.
 
 **A second reader** agrees that no rule is safe with what a store records today, but not that no safe fix exists. It needs a new record, and would help only names that are first used after the upgrade. See [the second reading](../network/what-a-tenant-may-affect.md#a-second-reading).
+
+[A fourth reading](../network/what-a-tenant-may-affect.md#a-fourth-reading) shows that any fix needs a write for a refused commit, or the table of names on disk.

@@ -1,6 +1,6 @@
 # 1844. A dump to a time gives the ages of the backup before
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Trigger.** Plain use. `dump --from --at` names a moment between two backups, as the recipe for one group does.
@@ -13,4 +13,8 @@ Found by: the tester of the operator's tools
 
 **Elsewhere.** `extract` takes the clock from the last batch, and so a loaded key's age lacks the idle time before the moment.
 
-**Test.** `promise/dump-to-a-time-has-the-last-backups-ages`, which is expected to fail.
+**Fix.** `extract` takes the ages of the backup that covers the root, as a restore does. Those are ages that the keys have really reached, so none expires early, and its timers count on in the same way. To take off the time between the moment and that backup would only postpone expiries.
+
+**Test.** `an_extract_has_the_ages_of_the_backup_that_covers_it`. `promise/dump-to-a-time-has-the-last-backups-ages` holds.
+
+**Cost.** One more backup's list of contents is read, for a root between two backups.

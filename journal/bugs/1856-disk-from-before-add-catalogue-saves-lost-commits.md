@@ -12,3 +12,5 @@ Found by: the tester of the stated limits
 **Test.** `lose/disk-from-before-add-catalogue-saves-lost-commits`, with `away` or `growth`.
 
 **Cost.** None.
+
+**A second reader** found the proof sound, and the script shows the fault. The two runs need the volume to go back *in place*, since a node notices a directory that is a copy. One more fact outside the volume would tell them apart with no restart: a file that `add-catalogue` has the node leave elsewhere on its machine. It fails when the whole machine goes back, or in a pod, and a node is given no such place.

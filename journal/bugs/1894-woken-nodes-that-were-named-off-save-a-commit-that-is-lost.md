@@ -19,3 +19,6 @@ So to close this, every pause of a whole partition would have to wait for the ca
 **That was tried, and failed.** With [the patch](../patches/refuse-a-replaced-survivor.patch), `force-recover` refused the first case, and named the only way left: restore a backup, and recreate the partition. The script with `recreated` does just that. The three sleepers then gave the old value and confirmed three commits, all of which were lost. So the refusal only moves the loss to another command, and takes a recovery away from an operator whose three nodes really are gone. It was not kept.
 
 Nor can any check in a command help. Some command must let a partition go on when all its members are lost, and the sleepers hear nothing of it, whichever that is. Only their own wait for the catalogue would, and the manual promises that commits never wait for that.
+
+**A second attempt** found that the sleepers did not even ask a catalogue that they could reach. That part is fixed, as [1996](1996-woken-members-save-before-they-hear-the-catalogue.md). What is left needs them to be cut off from it for 2 s as they wake, or to have a quorum of it among them.
+To make that wait endless is now one constant, and by reading would end the cases but `zones`. It was not done, since a partition that has all its members is promised to serve without the catalogue.

@@ -14,3 +14,5 @@ This is bug 1854 with `since`, which the API's recipe asks for. It is a gap in t
 **0.6.0** has the fault too (1758).
 
 **Test.** `secure/namesake-stops-a-commit-whose-since-shows-it-is-new`, which is expected to fail.
+
+[A fourth reading](../network/what-a-tenant-may-affect.md#a-fourth-reading) shows that any fix needs a write for a refused commit, or the table of names on disk.

@@ -430,6 +430,7 @@ so a bug that touches two areas stands under only one.
 - [1982](1982-timer-that-does-nothing-is-written-and-synced.md) A timer that does nothing is written and synced, even with `skip_unchanged`
 - [1989](1989-reads-that-keep-coming-for-late-timers-stall-other-groups.md) Reads that keep coming for one group's late timers stall the client's other groups for seconds
 - [1995](1995-timers-fall-behind-on-an-overloaded-leader.md) Timers fall behind without end on an overloaded leader
+- [1997](1997-timer-is-late-after-all-its-machines-boot.md) A message outlives its timer by the outage, if the machines of all its copies boot
 
 ## Certificates and audit (33)
 
@@ -976,6 +977,7 @@ so a bug that touches two areas stands under only one.
 - [1970](1970-going-back-and-upgrading-again-loses-a-value.md) Going back and upgrading again loses a value, and stops timers
 
 ## The cluster's control (106)
+## The cluster's control (107)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
 - [28](028-reversed-replace-says-done.md) `cluster replace NEW OLD` exited 0
@@ -1083,6 +1085,7 @@ so a bug that touches two areas stands under only one.
 - [1945](1945-catalogues-leader-gives-way-for-being-slow.md) The catalogue's leader gave way to complaints, though it could be reached
 - [1985](1985-idle-partitions-change-leaders.md) Idle partitions changed leaders on crowded hosts
 - [1993](1993-new-partition-is-invalid-beside-a-cut-off-seed.md) A client calls a moved group's commits invalid while its seed is cut off. New in 0.7.0
+- [1996](1996-woken-members-save-before-they-hear-the-catalogue.md) Woken members of a recreated partition saved commits that were lost, though they could reach the catalogue
 
 ## Replication (65)
 

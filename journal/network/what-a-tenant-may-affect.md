@@ -77,3 +77,21 @@ So every handover ends every tenant's `born`, and on a quiet partition no node c
 | Believe a tenant that may write every group which this partition has | It is sound for those who have data. But it needs a walk of all groups at a tenant's wish, and helps only where one certificate has it all, which can as well have the role `write` |
 
 Only the relay is left. The follower would have to pass the caller's rights on, or tunnel its TLS to the leader, and each client would need a second way to connect.
+
+## A fourth reading
+
+This went through the second reader's record for each name and group, against the store's code, for 1758, 1854 and 1898. Nothing was built.
+
+**The record must be written for a refusal too.** A backend saves number 6 in one group, and its number 5 in another is refused. That writes nothing. After a restart the disk is that of a run in which number 5 never came. Yet a tenant's number 5 in that group must not run after the first, and must after the second.
+So one of three things has to go: that a commit which changes nothing writes nothing, that a refusal outlasts a change of certificate, or that tenants are apart.
+
+| Way | What it costs |
+|---|---|
+| Write the record before any verdict | A refused or unchanged commit writes and syncs. Records never expire, since identities do not, so they outlast erasures and grow as names times groups |
+| Note a refusal under the confined name | Each leaves a trace. A backend's conflicts could fill that table, which stops every new name |
+| Count a backend's numbers for each group as well | Nothing is refused across groups, but the table of names must go to disk |
+| Trust a `since` above the twin's last commit (1898) | Number 5 above has such a `since`, so this is 1876 again |
+| Let the twin's *other* commit under that number prove two senders | It passes the script of 1758. A backend's numbers in one range have gaps, so it would seldom help |
+| `identity()` marks what a limited certificate made | It helps no bare identity, and a late attempt could pass a later number after the certificate was widened |
+
+Each sound way also needs a third name for what 0.6.0 saved. They risk a commit that applies twice, to spare a tenant a change of name, so the three stay open.

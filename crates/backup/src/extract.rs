@@ -27,7 +27,7 @@ pub struct Extracted {
     pub clock: Option<u64>,
     /// What it said at that root.
     pub clock_at_root: Option<u64>,
-    /// Those of its commits at least. The ones after the last whole backup count as new.
+    /// Those of its commits at least, by the first backup that has them all.
     pub ages: Ages,
 }
 
@@ -49,7 +49,11 @@ pub fn extract(
         Some(base) => base.contents(place, &stock)?,
         None => Contents { image: Image::empty(covering.info), blobs: <_>::default() },
     };
-    let (mut clock, ages) = (image.clock_at_root(), image.times().1);
+    // As in a restore, the ages are those of the backup that covers it. Without that they are only lower.
+    let later = history.as_ref().and_then(|_| covering.contents(place, &stock).ok());
+    let mut ages = later.as_ref().map_or(&image, |it| &it.image).times().1;
+    ages.cut(head.seq);
+    let mut clock = image.clock_at_root();
     let (contents, env) = (Contents { image: image.only(shards.clone()), blobs }, Env::os(dir));
     work.run(|meter| install(place, &contents, &env, meter))?;
 

@@ -49,6 +49,8 @@ pub enum Listing {
 pub struct Question {
     /// A list for the catalogue to take first, if that [outranks](VoterList::outranks) its own.
     pub offer: Option<VoterList>,
+    /// It has just woken, so its partition may have been created again. Only the cluster's map says that.
+    pub has_slept: bool,
     pub(crate) incarnation: u64,
     pub(crate) ticket: u64,
 }

@@ -115,7 +115,12 @@ impl Inquiry {
             (self.is_open, self.asked) = (true, node.now);
             self.met.clear();
             let (offer, ticket) = (self.offer.clone(), self.ticket);
-            let question = Question { offer, incarnation: node.incarnation, ticket };
+            let question = Question {
+                offer,
+                has_slept: node.leads() && node.has_only_slept(),
+                incarnation: node.incarnation,
+                ticket,
+            };
             node.outbox.push(Output::AskCatalogue(question));
         }
     }

@@ -9,6 +9,7 @@ If a client gets a receipt from them, or a read, the partition must agree with i
 With `control` the survivor is one of the present members, and only the other two are suspended.
 With `zones` it is too, but two nodes of the catalogue sleep beside those two, and are recovered likewise.
 With `recreated` a backup of the replaced node is restored in its place, and the partition is recreated from that.
+With `heard` nobody is cut off, and the others only stand still for half a second as the sleepers wake.
 """
 
 from isolation import isolate
@@ -87,7 +88,8 @@ time.sleep(3)
 sleepers = asleep + CATALOGUE[1:] * IS_ZONES
 for n in sleepers:
     NODES[n].send_signal(signal.SIGSTOP)
-cut([*sleepers, CLIENT], [n for n in (SURVIVOR, *CATALOGUE) if n not in sleepers])
+if "heard" not in sys.argv:
+    cut([*sleepers, CLIENT], [n for n in (SURVIVOR, *CATALOGUE) if n not in sleepers])
 if is_recreated := "recreated" in sys.argv:
     run("backup", "--dir", TMP / "0", "--to", TMP / "backup", "--durable", "--in-flight=keep")
     shutil.rmtree(TMP / "0")
@@ -108,8 +110,11 @@ time.sleep(3)
 flags = "--shard=0", "--timeout=10s"
 late = [spawn("put", *at(n), *flags, f"late{n}", "v", wrap=BESIDE) for n in asleep]
 time.sleep(0.3)
-for n in sleepers:
-    NODES[n].send_signal(signal.SIGCONT)
+slow = [n for n in (SURVIVOR, *CATALOGUE) if "heard" in sys.argv and n not in sleepers]
+for nodes, order, pause in (slow, "SIGSTOP", 0), (sleepers, "SIGCONT", 0.5), (slow, "SIGCONT", 0):
+    for n in nodes:
+        NODES[n].send_signal(signal.Signals[order])
+    time.sleep(pause if slow else 0)
 reads = [it.get("value") for it in parse(call("get", *at(1), *flags, "k", wrap=BESIDE).stdout)]
 saved = [f"late{n}" for n, it in zip(asleep, late, strict=True) if it.wait() == 0]
 system("nft", "flush chain ip cuts drops")

@@ -4,7 +4,7 @@ A commit with `skip_unchanged` and a key, which 0.6.0's manual allows, is saved 
 upgraded, as the manual says before the clients, and the caller repeats it at the same gateway of 0.6.0. With
 `gateway` the repeat goes to an upgraded gateway instead, and the node stays. With `timers` the commit
 has the timer of bug 1700 instead. With `control` it has neither. With `back` the upgraded gateway comes first,
-and with `id` the commit has an identity in place of a key.
+and with `id` the commit has an identity in place of a key. With `apply` too, its repeat goes through that command.
 """
 
 import json
@@ -77,7 +77,10 @@ else:
         )
     stop(pool.children[0])
     need(not pool.start_lone(0), "the node doubts its disk")
-status, again = post(addr)
+if "apply" in sys.argv:
+    status, [again] = None, rig.parse(rig.call("apply", *pool.at, stdin=json.dumps(request)).stdout)
+else:
+    status, again = post(addr)
 balance = run("get", *pool.at, "--group", "acme", "balance")[0]["value"]
 need(balance == "5", f"the balance is {balance}")
 verdict(

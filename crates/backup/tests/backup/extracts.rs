@@ -1,7 +1,9 @@
 //! Reading a few shards of a backup.
 
+use std::time::{Duration, Instant};
+
 use shardroot_backup::{Target, Work, extract};
-use shardroot_store::Scan;
+use shardroot_store::{Commit, Scan};
 
 use crate::support::Subject;
 
@@ -22,4 +24,25 @@ fn an_extract_has_just_its_shards_keys_and_versions_at_any_root() {
         }
         assert!(found.written_shards().iter().all(|shard| (1..4).contains(shard)));
     }
+}
+
+/// Bug 1844.
+#[test]
+fn an_extract_has_the_ages_of_the_backup_that_covers_it() {
+    let mut subject = Subject::new(3, 2);
+    let (place, put) = (subject.folder(), || Commit::new().put(0, "k", ""));
+    subject.backup(&place);
+    let began = Instant::now();
+    subject.commit(put());
+    let seq = subject.store.head().seq;
+    while subject.store.seq_older_than(Duration::from_secs(1)) < seq {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    subject.commit(put());
+    // An observer has the ages of the last checkpoint.
+    subject.store.checkpoint().unwrap();
+    subject.backup(&place);
+    let (target, dir) = (Target { backup: None, seq: Some(seq) }, tempfile::tempdir().unwrap());
+    let age = extract(&place, target, 0..1, dir.path(), &Work::default()).unwrap().ages.of(seq);
+    assert!(!age.is_zero() && age <= began.elapsed(), "{age:?}");
 }

@@ -15,8 +15,8 @@ use super::query::Query;
 use super::reply::{self, JSON, Reply, Trouble};
 use super::room::Held;
 use super::shares::Share;
-use super::{Gateway, browsers, level5, upload};
-use crate::json::{Asked, Failure, Line, ResultLine, size_of_reads, without_mark};
+use super::{Gateway, browsers, upload};
+use crate::json::{Asked, Failure, Line, ResultLine, level5, size_of_reads, without_mark};
 use crate::output::InPartition;
 use crate::writer::Writer;
 
@@ -120,7 +120,7 @@ fn key_in(headers: &HeaderMap) -> Result<Option<Bytes>, Trouble> {
     Ok(unquoted.map(Bytes::copy_from_slice))
 }
 
-/// What is asked, in which group, and a keyed commit's [former](level5::former) order.
+/// What is asked, in which group, and the [former](level5::former) order of a commit that may be a repeat.
 type Parsed = (Asked, Option<Group>, Option<Box<Commit>>);
 
 fn parse(text: &[u8], is_keyed: bool) -> Result<Parsed, String> {
@@ -128,7 +128,9 @@ fn parse(text: &[u8], is_keyed: bool) -> Result<Parsed, String> {
     // Only a node knows how many shards it has.
     asked.validate(u32::MAX)?;
     let former = match &asked {
-        Asked::Commit(commit) if is_keyed => level5::former(without_mark(text), commit),
+        Asked::Commit(commit) if is_keyed || commit.id.is_some() => {
+            level5::former(without_mark(text), (None, None), commit)
+        }
         _ => None,
     };
     Ok((asked, group, former.map(Box::new)))
@@ -141,7 +143,7 @@ async fn save(
     held: (Held, Share<Queue>),
     has_napped: impl FnOnce() -> bool,
 ) -> Result<Reply, Trouble> {
-    let former = former.zip(key.clone());
+    let former = former.map(|it| (it, key.clone()));
     let (mut appends, (done, ended)) = (commit.appends(), oneshot::channel());
     let done = |outcome, partition| drop(done.send((outcome, partition, held)));
     if let Some(key) = key {

@@ -6,7 +6,6 @@
 mod apply;
 mod browsers;
 mod connection;
-mod level5;
 mod metrics;
 mod naps;
 mod query;

@@ -3,6 +3,7 @@
 mod change;
 mod dumped;
 mod input;
+pub(crate) mod level5;
 mod request;
 mod result;
 

@@ -220,7 +220,14 @@ impl Leader {
         self.is_one_copy_enough = true;
     }
 
-    pub fn renew_lease(&mut self, node: &Node) {
+    pub fn renew_lease(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
+        if node.consults_catalogue(self.elected) {
+            // One that does not serve asks as it starts to.
+            if self.serving {
+                inquiry.ask_if_due(node);
+            }
+            return;
+        }
         let (round, asked) = self.renewal;
         let time = self.followers.all_in_term_at(node, round, asked);
         let Some(time) = time.filter(|_| !node.members.guards.awaits_listing) else { return };

@@ -12,6 +12,8 @@
 //!
 //! A machine that is suspended does not run, so an operator may rightly have said that it is off. A
 //! node that finds that it was paused therefore gives its lease up, and takes none from before then.
+//! If it has slept for so long that a command could find it silent, all of its members may have been called
+//! off with it. So before their echoes give it a lease, it gives the catalogue a moment to say so.
 //!
 //! A partition with standbys takes short leases, so that a takeover is quick. The catalogue's list says
 //! whether a recovery may rely on that. It does so only once the long ones are over, and none is long
@@ -40,6 +42,10 @@ const SHORT_WAIT: Duration = Duration::from_secs(11);
 
 /// In election timeouts: a stall that counts as a pause, and how long a leader then waits for a lease.
 const PAUSE: u32 = 2;
+/// Likewise: a stall that counts as sleep, and how long a leader then waits for the catalogue. A command
+/// waits 5 s for a node that is silent.
+const SLEEP: u32 = 8;
+const CONSULTING: u32 = 4;
 
 /// What a leader's list says of the leases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +93,8 @@ pub(crate) struct Tidings {
 #[derive(Default)]
 pub(super) struct Pauses {
     last_ended: Duration,
+    /// One was a sleep, and it had no lease between that and the last.
+    has_slept: bool,
     /// How far the readings in its tidings are ahead of its clock. Each pause adds more than a lease,
     /// so a time that was counted from an earlier reading has passed.
     lead: Duration,
@@ -96,9 +104,24 @@ impl Node {
     /// It has not run for the `stall` until now.
     pub fn drop_lease_after(&mut self, stall: Duration) {
         if stall > PAUSE * self.config.timing.election {
+            let has_slept = stall > SLEEP * self.config.timing.election || self.has_only_slept();
             self.config.process.drop_lease();
-            self.pauses = Pauses { last_ended: self.now, lead: self.pauses.lead + LEASE_WAIT };
+            self.pauses =
+                Pauses { last_ended: self.now, has_slept, lead: self.pauses.lead + LEASE_WAIT };
         }
+    }
+
+    /// Whether it has slept, and has had no lease since.
+    pub fn has_only_slept(&self) -> bool {
+        self.pauses.has_slept
+            && self.config.process.lease() <= self.pauses.last_ended
+            && !self.has_lease()
+    }
+
+    /// Whether a leader that was `elected` then must wait for the catalogue's word.
+    pub fn consults_catalogue(&self, elected: Duration) -> bool {
+        let since = elected.max(self.pauses.last_ended);
+        self.has_only_slept() && self.now < since + CONSULTING * self.config.timing.election
     }
 
     /// Whether it has been paused since `time`.
@@ -109,7 +132,8 @@ impl Node {
     /// Whether it has just been paused. A leader then holds its answers back and waits for a new lease,
     /// so that a stall of all its nodes causes no election.
     pub fn is_waking(&self) -> bool {
-        self.was_paused_since(self.now.saturating_sub(PAUSE * self.config.timing.election))
+        let wait = PAUSE + if self.has_only_slept() { CONSULTING } else { 0 };
+        self.was_paused_since(self.now.saturating_sub(wait * self.config.timing.election))
     }
 
     /// Whether it has a lease, or needs none.

@@ -420,7 +420,7 @@ impl Replica {
 
     fn lead(&mut self) {
         if let Some(leader) = &mut self.leader {
-            leader.renew_lease(&self.node);
+            leader.renew_lease(&mut self.node, &mut self.inquiry);
             leader.start_serving(&mut self.node, &mut self.inquiry);
             leader.advance_rounds(&mut self.node, &mut self.reads);
         }

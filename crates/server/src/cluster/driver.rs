@@ -22,7 +22,7 @@ use super::core_watch::CoreWatch;
 use super::link::{Accepted, Links};
 use super::rides::{self, Departures, Rides};
 use super::sync_watch::SyncWatch;
-use super::{Shared, View, blocking, lone, map, notes, seat};
+use super::{Shared, View, blocking, catalogue, gossip, lone, map, notes, seat};
 use crate::Standing;
 use crate::replica::Barrier;
 
@@ -272,6 +272,11 @@ impl Driver {
         let (shared, inbox) = (self.shared.clone(), self.inbox.clone());
         tokio::spawn(async move {
             let (map, seat) = (shared.load_map().await, shared.seat.wait().await);
+            let catalogue = catalogue::find(&map, seat).filter(|_| question.has_slept);
+            for host in catalogue.into_iter().flat_map(|it| it.hosts.clone()) {
+                let (shared, seat) = (shared.clone(), seat.clone());
+                tokio::spawn(async move { gossip::exchange(&shared, &seat, &host.addr).await });
+            }
             let listing = notes::ask_voters(&shared, &map, seat, question.offer.as_ref()).await;
             inbox.post(question.answer(listing));
         });

@@ -229,6 +229,38 @@ fn two_voters_that_wake_together_give_each_other_no_lease_but_one_that_ran_does(
     }
 }
 
+/// Bug 1894, where the catalogue can be reached.
+#[test]
+fn members_that_all_slept_give_the_catalogue_a_moment_to_say_that_they_were_called_off() {
+    let (mut other, lost, survivor) = split(12);
+    lost.into_iter().for_each(|node| other.kill(node));
+    assert_eq!(other.request(survivor, crate::FORCE), Ok(()));
+    other.run_for(ms(1000));
+    let recovered = other.catalogue.as_ref().unwrap().list.clone();
+
+    for (seed, is_called_off) in (0..12).map(|it| (it, it % 2 == 0)) {
+        let mut cluster = Cluster::created(seed);
+        let leader = cluster.await_health();
+        cluster.run_for(ms(2000));
+        let (store, (done, saved)) = (cluster.nodes[leader].store().unwrap().clone(), channel());
+        (0..3).for_each(|node| cluster.pause(node));
+        cluster.run_for(ms(5000));
+        let (elections, catalogue) =
+            (cluster.counts["elections"], cluster.catalogue.as_mut().unwrap());
+        (catalogue.latency, catalogue.is_down) = (ms(300), !is_called_off);
+        if is_called_off {
+            catalogue.list = recovered.clone();
+        }
+        store.submit(Commit::new().put(0, "late", "v"), move |it| _ = done.send(it.is_ok()));
+        (0..3).for_each(|node| cluster.resume(node));
+        cluster.run_for(ms(2500));
+        assert_eq!(saved.try_recv() == Ok(true), !is_called_off, "seed {seed}");
+        cluster.run_for(ms(10_000));
+        assert_eq!((0..3).any(|node| leads(&cluster, node)), !is_called_off, "seed {seed}");
+        assert!(is_called_off || cluster.counts["elections"] == elections, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_leader_that_can_get_no_lease_can_be_forced_on() {
     let (mut cluster, old, away) = split(11);

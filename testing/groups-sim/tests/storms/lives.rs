@@ -439,24 +439,34 @@ fn a_delete_of_an_absent_key_ends_its_commits_timer_with_skip_unchanged_too() {
     assert_eq!(scene.get("k").unwrap(), ["lasts"]);
 }
 
+/// Bug 1997.
+#[test]
+#[should_panic(expected = "the outage was lost")]
+fn an_outage_counts_though_the_machine_has_booted_since() {
+    assert!(!outlives_an_outage(true), "the outage was lost");
+}
+
 /// Bug 1737.
 #[test]
 fn an_outage_counts_unless_the_machine_has_booted_since() {
-    for boots in [false, true] {
-        let mut scene = Scene::new();
-        scene.commit(Commit::new().put(1, "k", "").expire_after(STEP)).unwrap();
-        let partition = scene.place().1.site.partition as usize;
-        scene.storm.partitions[partition].process.kill();
-        scene.storm.world.run_for(2 * STEP);
-        let partition = &mut scene.storm.partitions[partition];
-        if boots {
-            partition.crash()
-        } else {
-            partition.open()
-        }
-        scene.tend();
-        assert_eq!(scene.get("k").unwrap().len(), usize::from(boots));
+    assert_eq!([false, true].map(outlives_an_outage), [false, true]);
+}
+
+/// Whether a key is there after an outage of twice its timer, in which its machine `boots` or not.
+fn outlives_an_outage(boots: bool) -> bool {
+    let mut scene = Scene::new();
+    scene.commit(Commit::new().put(1, "k", "").expire_after(STEP)).unwrap();
+    let partition = scene.place().1.site.partition as usize;
+    scene.storm.partitions[partition].process.kill();
+    scene.storm.world.run_for(2 * STEP);
+    let partition = &mut scene.storm.partitions[partition];
+    if boots {
+        partition.crash()
+    } else {
+        partition.open()
     }
+    scene.tend();
+    !scene.get("k").unwrap().is_empty()
 }
 
 #[test]

@@ -15,12 +15,12 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
 use shardroot_client::Client;
-use shardroot_store::{Group, Read};
+use shardroot_store::{Commit, CommitError, Group, Read};
 use tokio::sync::Semaphore;
 
 use self::unprinted::{Pending, Unprinted};
 use crate::groups::GroupArgs;
-use crate::json::{Asked, Failure, Input, Line, ResultLine};
+use crate::json::{Asked, Failure, Input, Line, ResultLine, level5};
 use crate::output::{InPartition, Output};
 use crate::runtime;
 use crate::task::Task;
@@ -159,18 +159,27 @@ impl Starter {
         let (writer, first) = (self.writer.clone(), Once::new());
         let parse = |text: &[u8]| {
             first.call_once(|| Task::Input(text).begin_in(&writer));
-            Line::parse_in(text, group.clone(), lane.clone())
+            let (line, named) = Line::parse_in(text, group.clone(), lane.clone())?;
+            let former = match &line.asked {
+                Asked::Commit(it) if it.id.is_some() => {
+                    level5::former(text, (group.clone(), lane.clone()), it)
+                }
+                _ => None,
+            };
+            Ok((line, named, former))
         };
         while let Some(line) = input.read_with(parse).context("cannot read standard input")? {
-            let shards = if matches!(line, Ok((_, None))) { self.shards()? } else { u32::MAX };
-            let checked = line.and_then(|(Line { asked, .. }, group)| {
+            let shards = if matches!(line, Ok((_, None, _))) { self.shards()? } else { u32::MAX };
+            let checked = line.and_then(|(Line { asked, .. }, group, former)| {
                 asked.validate(shards).map_err(|cause| input.mistake(cause))?;
-                Ok((asked, group))
+                Ok((asked, group, former))
             });
-            let share = self.admit(checked.as_ref().ok().map(|(asked, _)| asked))?;
+            let share = self.admit(checked.as_ref().ok().map(|(asked, ..)| asked))?;
             let result = match checked {
-                Ok((asked, None)) => self.start(&self.writer, asked).map(|it| (it, None)).boxed(),
-                Ok((asked, Some(group))) => self.start_in(group, asked),
+                Ok((asked, None, _)) => {
+                    self.start(&self.writer, asked).map(|it| (it, None)).boxed()
+                }
+                Ok((asked, Some(group), former)) => self.start_in(group, asked, former),
                 Err(mistake) => invalid(mistake.to_string()),
             };
             self.events.send(Event::Started(result, share)).ok();
@@ -223,11 +232,24 @@ impl Starter {
         self.unprinted.expected().max(PART_BYTES + asked)
     }
 
-    fn start_in(&self, group: Group, asked: Asked) -> Located {
+    /// A commit that is invalid may have been saved in its [`former`](level5::former) order.
+    fn start_in(&self, group: Group, asked: Asked, former: Option<Commit>) -> Located {
         if let Asked::Commit(commit) = asked {
             let appends = commit.appends();
             let result = |outcome| ResultLine::of_commit(outcome, appends);
             let outcome = self.writer.commit_located(commit.in_group(group));
+            if let (Some(former), Writer::Client { client, .. }) = (former, &self.writer) {
+                let client = client.clone();
+                return Box::pin(async move {
+                    let ((outcome, partition), appends) = (outcome.await, former.appends());
+                    if matches!(outcome, Err(CommitError::Invalid(_)))
+                        && let Some((found, at)) = level5::look_up(&client, former, None).await
+                    {
+                        return (ResultLine::of_commit(found, appends), at);
+                    }
+                    (result(outcome), partition)
+                });
+            }
             return outcome.map(move |(outcome, partition)| (result(outcome), partition)).boxed();
         }
         match self.writer.reading(group) {
