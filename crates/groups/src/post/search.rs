@@ -220,7 +220,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
     }
 
     /// The same, with what deletes them, and their record unless more have come.
-    pub fn release(&self, outbox: &Outbox) -> Result<Option<(Kept, Vec<Op>)>> {
+    pub fn release(&self, outbox: &Outbox) -> Result<Option<Saved<(Kept, Vec<Op>)>>> {
         // A later record comes with a later entry, so in this order none loses its own.
         let entry = self.item(outbox.entry(self.copy, Filed::Kept))?;
         let forget = |key, version: Seq| {
@@ -233,7 +233,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
             let mut ops = Vec::from(both.map(|it| it.release(self.copy, value.last.id)));
             ops.push(forget(outbox.record(self.copy), version));
             ops.extend(entry.map(|it| forget(it.key, it.version)));
-            (value.into(), ops)
+            Saved { value: (value.into(), ops), version }
         }))
     }
 

@@ -12,13 +12,13 @@ use shardroot_groups::fleet::Carry;
 use shardroot_groups::keys::Copy;
 use shardroot_groups::records::{Part, Saved, Site, Survey};
 use shardroot_groups::{Gone, Kept, Letters, Outbox, Position, Positions, Wanted};
-use shardroot_store::{Bytes, Commit, Store};
+use shardroot_store::{Bytes, Commit, Op, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::drain::{Outboxes, scanning, under};
-use crate::service::{Service, blocking};
+use crate::service::{Service, SharedSnapshot, blocking};
 
 /// A restore to one time may return two partitions to moments this far apart.
 const SKEW: Duration = Duration::from_secs(2);
@@ -140,37 +140,22 @@ impl Service {
     ) -> Result<Option<String>, Status> {
         let period = self.metrics.backups.state.lock().map_or(Duration::ZERO, |it| it.period);
         let deadline = Instant::now() + PATIENCE.0 * period + PATIENCE.1;
-        let wanted = group.map_or(Wanted::All, Wanted::Of);
+        let (wanted, began) = (group.map_or(Wanted::All, Wanted::Of), store.head().seq);
         let (mut secured, mut held_by, mut root) = (Vec::new(), None, None);
         for deed in deeds {
             let (own, copy) = (under(store, deed), deed.value.copy);
             let mut outboxes = Outboxes::new(scanning(&own), &deed.value, wanted.clone());
             while let Some(page) = outboxes.next().await? {
-                // All are read at one root, so that one backup of each receiver will do. A full disk
-                // may allow no snapshot, and later records only take longer to be secured.
-                let root = match &root {
-                    None => root.insert(self.snapshot(&<_>::default()).await.ok()),
-                    Some(root) => root,
-                };
-                let (root, own) = (root.clone(), own.clone());
-                let find = blocking(move || {
-                    let kept = |outbox: Outbox| {
-                        // One may have been disowned since.
-                        let root = root.as_ref().filter(|_| outbox.disowned() != outbox);
-                        let then = root.and_then(|root| {
-                            Letters::new(copy, |it| root.scan(it)).release(&outbox).ok()
-                        });
-                        let kept = then.map_or_else(
-                            || Letters::new(copy, |it| own.scan(it)).release(&outbox),
-                            Ok,
-                        );
-                        Some(kept.transpose()?.map(|kept| (outbox, kept)))
-                    };
-                    page.into_iter().filter_map(kept).collect::<Result<Vec<_>, _>>()
-                });
-                let batch = find.await?;
+                let mut batch = releases(&own, root.clone().flatten(), copy, page).await?;
+                // So that one backup of each receiver will do, no record counts that is later than one root. A
+                // full disk may allow no snapshot, and later ones only take longer to be secured.
+                if root.is_none() && batch.iter().any(|it| it.1.version > began) {
+                    let root = root.insert(self.snapshot(&<_>::default()).await.ok()).clone();
+                    let page = batch.into_iter().map(|it| it.0).collect();
+                    batch = releases(&own, root, copy, page).await?;
+                }
                 let (mut commit, mut gone) = (Commit::new(), Gone::new());
-                for (outbox, (kept, release)) in batch {
+                for (outbox, Saved { value: (kept, release), .. }) in batch {
                     let at = (store, deed, &outbox);
                     if let Some((to, seq)) =
                         self.await_secured(at, &kept, &mut secured, deadline).await?
@@ -242,6 +227,24 @@ impl Service {
         let commit = commit.under(deed.value.key(), deed.version);
         self.pool().commit(site, commit, Carry::Nothing).await.map(drop).map_err(super::rpc::status)
     }
+}
+
+/// What `outboxes` keep and what deletes that, at `root` if that can be read, and otherwise now.
+async fn releases(
+    store: &Store,
+    root: Option<SharedSnapshot>,
+    copy: Copy,
+    outboxes: Vec<Outbox>,
+) -> Result<Vec<(Outbox, Saved<(Kept, Vec<Op>)>)>, Status> {
+    let now = Letters::new(copy, scanning(store));
+    let then = root.map(|root| Letters::new(copy, move |it| root.scan(it)));
+    let release = move |outbox: Outbox| {
+        // One may have been disowned since.
+        let then = then.as_ref().filter(|_| outbox.disowned() != outbox);
+        let found = then.and_then(|it| it.release(&outbox).ok());
+        Some(found.map_or_else(|| now.release(&outbox), Ok).transpose()?.map(|it| (outbox, it)))
+    };
+    blocking(move || outboxes.into_iter().filter_map(release).collect()).await
 }
 
 /// Each copy in `survey`, and the positions that it has dropped or never had.
