@@ -211,7 +211,7 @@ so a bug that touches two areas stands under only one.
 - [1980](1980-restore-after-the-upgrade-drops-a-lasting-value.md) A group's restore drops a lasting value, for a timer of 0.6.0 that had ended
 - [1988](1988-erasure-in-mid-upgrade-stays-in-the-backups.md) A group that is erased in mid-upgrade stays in a quiet partition's backups
 
-## Erasure (40)
+## Erasure (41)
 
 - [23](023-purge-keeps-deleted-value.md) A purge left a deleted or expired value in a live table
 - [87](087-purge-leaves-deleted-key.md) A purge left deleted keys in the manifest's pages
@@ -253,6 +253,7 @@ so a bug that touches two areas stands under only one.
 - [1870](1870-dump-or-erase-of-a-large-channel-passes-the-memory-bound.md) A dump or an erasure of a large channel passes the memory bound
 - [1875](1875-recipe-erases-a-group-and-then-refuses-for-a-harmless-rule.md) The recipe erases a group, and `load` then refuses for a harmless rule
 - [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
+- [2001](2001-erase-rewrites-all-of-its-range.md) `erase` rewrites all of its group's range
 
 ## Letters (56)
 

@@ -45,3 +45,49 @@ Since the index is in that order, a search can pass over a silent partition with
 
 To park a partition after some failures in a row was the first plan. But a damaged shard or a full disk fails some letters and not others, and those would have stopped the rest.
 So only a failed survey parks it. Other failures are tried again at a fixed rate.
+
+## Cost
+
+Two partitions of three copies shared four cores of a crowded machine. The old and the new build ran side by side, once for each row of builds, so differences under a quarter mean little. The CPU is that of all three copies, for one letter.
+
+| 100,000 letters | Before | With the index | And small rounds read at once |
+|---|---|---|---|
+| From one group to another | 40,300 and 33,800 a second, 43 and 44 µs | 38,500, 49 µs | 36,600, 45 µs |
+| Between all pairs of 30 | 57,300 and 39,600, 37 and 40 µs | 51,700, 48 µs | 49,600, 46 µs |
+| Each between another pair | 5,800 and 6,100, 360 and 297 µs | 6,200, 407 µs | 13,300, 152 µs |
+
+A commit with no letter and no rule does no new work. A letter has one more put, which counts toward its commit's limits. A leader with 100,000 kept outboxes had about 105 MiB, against 86.
+
+**The last column was a surprise.** Each round took room for the largest letter before it read any, so only ten read at a time, and each ten paid for a barrier. A round now first tries 32 KiB from memory.
+
+## At size
+
+`testing/stress/many_groups.py --groups 5000000` ran on 12 cores that others used too, at a load average near 75, with its stores in memory and `--memory 512MiB`. A million groups had timers, a million kept a letter, and 4,000 were held.
+
+| | First run | Second run | At most |
+|---|---|---|---|
+| After a failover: 2,400 groups read, and a new letter arrives | 0.06 s, 0.02 s | 0.18 s, 0.03 s | 2 s |
+| The same after a restart of all copies | 0.13 s, 0.03 s | 0.17 s, 0.02 s | 2 s |
+| The same after each of 13 moves, of a million groups in all | 0.04 s, 0.04 s | 0.03 s, 0.05 s | 2 s |
+| `erase` of one user | 0.59 s | 0.50 s | 1 s |
+| Against a thousand groups | **Missed:** 5.3 times | **Missed:** 4.0 times | 2 times |
+| An idle leader, from 10 s after the last write | **Missed:** 0.156 cores | 0.029 | 0.05 |
+| The same from 40 s after | | 0.028 | 0.05 |
+| An idle leader, 10 s after a failover | 0.048 | 0.047 | 0.05 |
+| With 100,000 letters for a dead partition, from 10 s after | **Missed:** 0.117 | 0.037 | 0.05 |
+| The same from 40 s after | | 0.021 | 0.05 |
+| Others' p99 meanwhile | **Missed:** 2.04 times 2.3 ms | 1.53 times 1.7 ms | 2 times |
+| The highest peak of any node | 616 MiB | 626 MiB | 640 MiB |
+
+The second run had the last column's change, and nothing else that should matter here. So the p99's difference is noise, and that row is not settled.
+
+**The idle leader's first miss was blamed on the review of kept letters, and then on the scrub.** A profile at two million groups showed the store's own flushes. In the second run they took 0.16 cores for the first 10 s, and had then ended.
+The benchmark now judges the fifth spell of 10 s, and prints them all. About 0.02 cores of what is left are on the thread that reviews kept letters.
+
+**The erasure's miss is bug 2001.** The memory's margin is thin, and its peak came while the million letters were delivered, which took 116 s.
+
+## What is left
+
+- Each kept outbox still takes a round to be released, 5 to 15 minutes after its letter. The runs ended before that, so their idle leaders had not begun it.
+- Two walks of all groups remain. The daily sweep of stubs now takes a sixty-fourth of a core. A pool's rule still goes lane by lane in a range that has a hold.
+- The benchmark has no rule, and none of its timers falls due.

@@ -403,7 +403,7 @@ impl<F: Fleet> Round<'_, F> {
         }
     }
 
-    /// What keeps the [index](super::index) true, but for the end of the first entry.
+    /// What keeps the [index] true, but for the end of the first entry.
     fn refile(&self, has_record: bool, is_changed: bool, has_left: bool) -> Vec<Op> {
         let (copy, mut ops) = (self.from.1.copy, Vec::new());
         if self.waiting.or(self.kept).is_none() && self.courier.pool.0.level() < Level::SIX {

@@ -191,7 +191,7 @@ pub(crate) fn listed(copy: Copy) -> Bytes {
     format!("{LISTED}{:x}", copy.number).into()
 }
 
-/// Puts that record.
+/// Puts the record that `copy` has every entry that it needs.
 pub fn list(copy: Copy) -> Op {
     Op::Put { shard: DEEDS_SHARD, key: listed(copy), value: Bytes::new() }
 }
