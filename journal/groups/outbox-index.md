@@ -56,7 +56,7 @@ Two partitions of three copies shared four cores of a crowded machine. The old a
 | Between all pairs of 30 | 57,300 and 39,600, 37 and 40 µs | 51,700, 48 µs | 49,600, 46 µs |
 | Each between another pair | 5,800 and 6,100, 360 and 297 µs | 6,200, 407 µs | 13,300, 152 µs |
 
-A commit with no letter and no rule does no new work. A letter has one more put, which counts toward its commit's limits. A leader with 100,000 kept outboxes had about 105 MiB, against 86.
+A commit with no letter and no rule does no new work. A letter has one more put, which counts toward its commit's limits. A leader with 100,000 kept outboxes had about 105 MiB, against 86 when bug 1870 was found.
 
 **The last column was a surprise.** Each round took room for the largest letter before it read any, so only ten read at a time, and each ten paid for a barrier. A round now first tries 32 KiB from memory.
 

@@ -68,8 +68,8 @@ pub use observed::{Calendar, Entry, Moment, Observed};
 pub use opening::Order;
 pub use positions::{Position, Positions};
 pub use post::{
-    Author, Courier, Covers, Filed, Finder, Gone, Kept, Letters, Outbox, ROUND_BYTES, Reload,
-    Reloaded, Round, Standing, Wanted, letters_gone, list, weight_of,
+    Author, Courier, Covers, Filed, Finder, Gone, Kept, Letters, Outbox, ROUND_BYTES, Release,
+    Reload, Reloaded, Round, Standing, Wanted, letters_gone, list, weight_of,
 };
 pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};

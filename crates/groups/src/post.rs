@@ -61,7 +61,7 @@ pub use self::finder::{Finder, Wanted};
 pub use self::gone::{Gone, letters_gone};
 pub use self::index::{Filed, list};
 pub use self::reloads::{Covers, Reload, Reloaded};
-pub use self::search::{Kept, Letters, Standing};
+pub use self::search::{Kept, Letters, Release, Standing};
 use crate::catalogue::REVIVED;
 use crate::keys::{self, Copy};
 use crate::records::{self, Site};

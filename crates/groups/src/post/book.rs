@@ -140,7 +140,12 @@ impl<F: Fleet> Courier<F> {
                 let Some(next) = next else { return Err(fault) };
                 asked.push(next);
                 match book.pauses.get_mut(&Some(next)) {
-                    Some(until) if *until > now => continue,
+                    Some(until) if *until > now => {
+                        if hint == Some(next) {
+                            fault = Fault::Changed(format!("partition {next} does not answer"));
+                        }
+                        continue;
+                    }
                     Some(until) => *until = now + PROBE,
                     None => {}
                 }

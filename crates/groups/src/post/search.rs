@@ -28,6 +28,9 @@ pub struct Kept {
     pub(super) course: u64,
 }
 
+/// Those, and what deletes them, at the version of their record.
+pub type Release = Saved<(Kept, Vec<Op>)>;
+
 impl From<Delivered> for Kept {
     fn from(Delivered { site, last, course, .. }: Delivered) -> Self {
         Self { last: last.id, site, seq: last.seq, course }
@@ -220,7 +223,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
     }
 
     /// The same, with what deletes them, and their record unless more have come.
-    pub fn release(&self, outbox: &Outbox) -> Result<Option<Saved<(Kept, Vec<Op>)>>> {
+    pub fn release(&self, outbox: &Outbox) -> Result<Option<Release>> {
         // A later record comes with a later entry, so in this order none loses its own.
         let entry = self.item(outbox.entry(self.copy, Filed::Kept))?;
         let forget = |key, version: Seq| {

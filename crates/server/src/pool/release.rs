@@ -11,8 +11,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::keys::Copy;
 use shardroot_groups::records::{Part, Saved, Site, Survey};
-use shardroot_groups::{Gone, Kept, Letters, Outbox, Position, Positions, Wanted};
-use shardroot_store::{Bytes, Commit, Op, Store};
+use shardroot_groups::{Gone, Kept, Letters, Outbox, Position, Positions, Release, Wanted};
+use shardroot_store::{Bytes, Commit, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -235,7 +235,7 @@ async fn releases(
     root: Option<SharedSnapshot>,
     copy: Copy,
     outboxes: Vec<Outbox>,
-) -> Result<Vec<(Outbox, Saved<(Kept, Vec<Op>)>)>, Status> {
+) -> Result<Vec<(Outbox, Release)>, Status> {
     let now = Letters::new(copy, scanning(store));
     let then = root.map(|root| Letters::new(copy, move |it| root.scan(it)));
     let release = move |outbox: Outbox| {
