@@ -1155,6 +1155,7 @@ so a bug that touches two areas stands under only one.
 - [1961](1961-old-followers-complaint-counts-as-one-caller.md) A complaint through a follower of 0.6.0 counted as one caller
 - [1983](1983-commits-wait-for-a-rationed-follower.md) After a cut that reached one follower first, commits waited for a rationed replay
 - [1992](1992-outage-whose-leader-dies-sets-the-clock-back.md) An outage whose leader dies sets the timers' clock back
+- [1991](1991-leader-that-its-proxy-cannot-reach-never-gives-way.md) Behind an HTTP/2 proxy, a leader that is out of reach keeps its place, and its partition stops
 
 ## Memory and overload (23)
 

@@ -1,6 +1,6 @@
 """A short pause or a failover should cost a moment, however many clients there are.
 
-Three nodes share one core. 2,000 clients on the other cores send 1,000 commits a second in all
+Three nodes share one core (`cores=N`). 2,000 clients on the other cores send 1,000 commits a second in all
 (`clients=N`, `rate=N`), and a polite one in its own process sends 100. The leader is paused once
 for 300 ms. With `kill` or `drain` it is restarted instead. With `burst` there is a bulk load for
 2 s, and with `control` nothing. It wants five idle cores, and a faster core needs more clients.
@@ -18,7 +18,7 @@ from pathlib import Path
 
 from rig import TMP, Cluster, mount, need, run, spawn, verdict
 
-SET = {"clients": "2000", "rate": "1000", "seconds": "35"} | dict(
+SET = {"clients": "2000", "rate": "1000", "seconds": "35", "cores": "1"} | dict(
     it.split("=") for it in sys.argv if "=" in it
 )
 CORES, SECONDS, FAULT_AT = sorted(os.sched_getaffinity(0)), int(SET["seconds"]), 10
@@ -27,9 +27,9 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_N
 
 @contextmanager
 def on_the_nodes_core():
-    os.sched_setaffinity(0, CORES[:1])
+    os.sched_setaffinity(0, CORES[: int(SET["cores"])])
     yield
-    os.sched_setaffinity(0, CORES[1:])
+    os.sched_setaffinity(0, CORES[int(SET["cores"]) :])
 
 
 def restart(n):
