@@ -16,6 +16,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [commit-speed](commits/commit-speed.md) | Following the library's bottleneck, stage by stage |
 | [overlapping-syncs](commits/overlapping-syncs.md) | Several syncs of the commit log at once |
 | [held-searches](commits/held-searches.md) | Waiting for a leader without polling |
+| [crowds-that-suspect](commits/crowds-that-suspect.md) | Why 10,000 clients kept a slow leader slow, and how they now get used to it |
 | [hashing](commits/hashing.md) | Hashing many small inputs at once |
 | [commit-path](commits/commit-path.md) | What a commit costs on nodes of one or two cores |
 | [ordering](commits/ordering.md) | Counters, appends and conditions in the order stage |

@@ -1089,6 +1089,7 @@ so a bug that touches two areas stands under only one.
 - [1996](1996-woken-members-save-before-they-hear-the-catalogue.md) Woken members of a recreated partition saved commits that were lost, though they could reach the catalogue
 
 ## Replication (65)
+## Replication (67)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
 - [48](048-full-disks-lose-the-leader.md) Three copies on full disks lost their leader for good
@@ -1154,8 +1155,9 @@ so a bug that touches two areas stands under only one.
 - [1960](1960-failover-through-tunnels-takes-a-second.md) Through tunnels, a failover from a paused leader took a second
 - [1961](1961-old-followers-complaint-counts-as-one-caller.md) A complaint through a follower of 0.6.0 counted as one caller
 - [1983](1983-commits-wait-for-a-rationed-follower.md) After a cut that reached one follower first, commits waited for a rationed replay
-- [1992](1992-outage-whose-leader-dies-sets-the-clock-back.md) An outage whose leader dies sets the timers' clock back
 - [1991](1991-leader-that-its-proxy-cannot-reach-never-gives-way.md) Behind an HTTP/2 proxy, a leader that is out of reach keeps its place, and its partition stops
+- [1992](1992-outage-whose-leader-dies-sets-the-clock-back.md) An outage whose leader dies sets the timers' clock back
+- [1998](1998-a-crowds-searches-keep-its-leader-slow.md) After a pause, the searches of 10,000 clients keep their leader slow for good
 
 ## Memory and overload (23)
 

@@ -34,7 +34,7 @@ The journal and manual of 0.4.0 admitted these stalls and shortfalls outside the
 | K45 | Over 5% of nodes, and more than two, are gone for good | None breaks: P152 promises exactly this, and `cluster status` warns |
 | K48 | A group's read that meets damage is not passed to another copy | Group reads broke P74. Run: with one node down and other shards damaged on the other two, a group timed out. Bug 1167, fixed. A dump that discovers damage still fails by name (P73), and a rerun is passed on. That is a stated exception to P74, with no number or fix |
 | K49 | A node that can read neither `map` nor `map.spare` exits | None breaks. P274 promises that one of the two files is enough. With both gone the node cannot know that it was superseded (320, 459), so it must not serve |
-| K51 | With 10,000 clients on four cores, waits stayed high for over 8 s after a kill or a drain, and never came back after a pause | NOT SETTLED. It would break P167 (a crowd) if the node is the cause. The one run that never came back was behind before its pause, and the same crowd on five cores recovered in 2 to 4 s, which points at the load generator. Not rerun: it needs quiet cores |
+| K51 | With 10,000 clients on four cores, waits stayed high for over 8 s after a kill or a drain, and never came back after a pause | It was the clients: bug 1998, fixed |
 | K54 | A node takes up to 128 more threads to sync and flush, whatever its cores | None breaks as seen: no promise bounds threads, and the machine had run out of pids. A refused thread in the store's pools is bug 71, fixed, with a script in CI. Other threads at that limit were not tried |
 | K55 | A new feed of all groups with no snapshot waits while any partition is down | The fetch: none breaks, P315 states 1 Mbit/s. The feed: a stated exception to P198. Its start must be a `seq` of each partition, and one fixed later would skip commits saved after it opened (P192). No number |
 | 256 | An *unknown* large commit with your own identity holds up that client's later commits until it has arrived | The bug is fixed. Its rest is required by P22: a later commit may not pass one that can still apply, and the client may not spend the caller's own number on an empty one |

@@ -4,6 +4,7 @@
 //! waits follow the client's own round trips, and leave out any time in which it stood still.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,23 +25,51 @@ const NODES: usize = 5;
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// A wait is made of so many sleeps.
 const STEPS: u32 = 4;
+/// A node with more connections than this has a crowd, and one with [`MOST_CROWDS`] times as many the largest.
+const CROWD: u32 = 1000;
+const MOST_CROWDS: u32 = 10;
+/// A crowd's clients each ask seldom, so they remember a false alarm for up to this long.
+const KEPT_IN_CROWD: Duration = Duration::from_secs(30);
 
-/// The longest silence of late that ended in an answer.
+/// The silences of late that ended in an answer.
+///
+/// A search costs several times the request that it is for. If each of a crowd's requests made one,
+/// those would keep the nodes as slow as made the crowd search. So the larger the crowd, the longer a
+/// silence may be that its clients have got used to: journal/commits/crowds-that-suspect.md.
 #[derive(Default)]
-pub(crate) struct FalseAlarms(Mutex<Option<(Duration, Instant)>>);
+pub(crate) struct FalseAlarms {
+    /// The longest, faded by the time of the last, and when that was.
+    last: Mutex<Option<(Duration, Instant)>>,
+    connections: AtomicU32,
+}
 
 impl FalseAlarms {
-    pub fn note(&self, silence: Duration) {
-        let (mut last, silence) = (self.0.lock(), silence.min(WARIEST));
-        if last.is_none_or(|(longest, at)| longest <= silence || at.elapsed() >= KEPT_FOR) {
-            *last = Some((silence, Instant::now()));
-        }
+    /// Notes how many connections the node has.
+    pub fn note_crowd(&self, connections: u32) {
+        self.connections.store(connections, Relaxed);
     }
 
-    /// A wait that another like it would not outlast, up to `most`.
+    pub fn note(&self, silence: Duration) {
+        let mut last = self.last.lock();
+        let left = |(longest, at): (Duration, Instant)| {
+            longest.mul_f32((1.0 - at.elapsed().div_duration_f32(self.kept_for())).max(0.0))
+        };
+        let longest = silence.min(self.in_crowd(WARIEST)).max(last.map_or(Duration::ZERO, left));
+        *last = Some((longest, Instant::now()));
+    }
+
+    /// A wait that another like them would not outlast, up to `most` where there is no crowd.
     pub fn wait(&self, most: Duration) -> Duration {
-        let last = self.0.lock().filter(|it| it.1.elapsed() < KEPT_FOR);
-        last.map_or(Duration::ZERO, |(silence, _)| most.min(silence * 3 / 2))
+        let last = self.last.lock().filter(|it| it.1.elapsed() < self.kept_for());
+        last.map_or(Duration::ZERO, |(silence, _)| self.in_crowd(most).min(silence * 3 / 2))
+    }
+
+    fn kept_for(&self) -> Duration {
+        self.in_crowd(KEPT_FOR).min(KEPT_IN_CROWD)
+    }
+
+    fn in_crowd(&self, span: Duration) -> Duration {
+        span * self.connections.load(Relaxed).clamp(CROWD, MOST_CROWDS * CROWD) / CROWD
     }
 }
 
@@ -134,6 +163,28 @@ mod tests {
         assert_eq!((pace.widen_after(), pace.suspect_after()), (WIDEN_AFTER, WARY));
         advance(KEPT_FOR).await;
         assert_eq!(pace.suspect_after(), SUSPECT_AFTER);
+    }
+
+    /// How many of a client's 100 requests, 4 s apart, make it search, if each takes about `slow`.
+    async fn searches(connections: u32, slow: Duration) -> usize {
+        let (alarms, mut searches) = (FalseAlarms::default(), 0);
+        alarms.note_crowd(connections);
+        for percent in [100, 95, 90, 85].repeat(25) {
+            let silence = slow * percent / 100;
+            searches += usize::from(silence > alarms.wait(WARIEST));
+            alarms.note(silence);
+            advance(Duration::from_secs(4)).await;
+        }
+        advance(KEPT_IN_CROWD).await;
+        assert_eq!(alarms.wait(WARIEST), Duration::ZERO);
+        searches
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowds_client_searches_once_for_as_long_as_its_leader_is_slow() {
+        assert_eq!(searches(1, Duration::from_millis(250)).await, 1);
+        assert_eq!(searches(10_000, Duration::from_secs(2)).await, 1);
+        assert_eq!(searches(CROWD, Duration::from_secs(2)).await, 100, "few may as well search");
     }
 
     #[tokio::test(start_paused = true)]

@@ -209,6 +209,10 @@ impl Route {
         let place = info.members.iter().position(|member| member == leader);
         self.leader.store(place.unwrap_or(usize::MAX), Ordering::Relaxed);
         self.has_copies.store(info.members.len() > 1, Ordering::Relaxed);
+        if info.role() == pb::Role::Leader {
+            // It asks for a millisecond for each of its connections.
+            self.false_alarms.note_crowd(info.poll_ms);
+        }
     }
 
     pub fn note_trouble(&self, trouble: String) {
@@ -277,7 +281,8 @@ impl Route {
     /// `since` of new commits.
     pub async fn still_leads(&self, node: &Node) -> bool {
         let fleet = &self.fleet;
-        let limit = (CONFIRMED_IN + 2 * fleet.pace.round_trip()).min(fleet.config.timeout / 4);
+        let limit = CONFIRMED_IN.max(self.false_alarms.wait(WARIEST)) + 2 * fleet.pace.round_trip();
+        let limit = limit.min(fleet.config.timeout / 4);
         let Some(Ok(info)) = within(limit, fleet.locate(&node.addr)).await else { return false };
         (info.role(), info.term, info.fence) == (pb::Role::Leader, node.info.term, node.info.fence)
             && self.includes(&info)

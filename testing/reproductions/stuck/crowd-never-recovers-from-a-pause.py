@@ -4,6 +4,9 @@ Three nodes share one core (`cores=N`). 2,000 clients on the other cores send 1,
 (`clients=N`, `rate=N`), and a polite one in its own process sends 100. The leader is paused once
 for 300 ms. With `kill` or `drain` it is restarted instead. With `burst` there is a bulk load for
 2 s, and with `control` nothing. It wants five idle cores, and a faster core needs more clients.
+
+With `all`, all three are paused for 1.5 s. Bug 1998 shows with `all clients=10000 rate=3600 cores=2`
+on four cores.
 """
 
 import json
@@ -76,10 +79,11 @@ memory = mount("memory", "-t", "tmpfs", "tmpfs")
 with on_the_nodes_core():
     cluster = Cluster("--fsync-delay", "1ms", shards=4096, dirs=[memory / it for it in "abc"])
 ALL, ADDRS, nodes = cluster.form().addr, cluster.addrs, cluster.children
+n = cluster.leader()
 T0 = int(time.time()) + 5
 polite = bench("polite", 1, 100)
 crowd = [bench(f"crowd{n}", int(SET["clients"]) // 4, int(SET["rate"]) // 4) for n in range(4)]
-before, n = cost(FAULT_AT - 4, FAULT_AT), cluster.leader()
+before = cost(FAULT_AT - 4, FAULT_AT)
 if "kill" in sys.argv:
     nodes[n].kill()
     nodes[n].wait()
@@ -91,6 +95,10 @@ elif "drain" in sys.argv:
     restart(n)
 elif "burst" in sys.argv:
     spawn("bench", "--addr", ALL, "--peak", "--duration", "2s", "--reads", 0)
+elif "all" in sys.argv:
+    [it.send_signal(signal.SIGSTOP) for it in nodes.values()]
+    time.sleep(1.5)
+    [it.send_signal(signal.SIGCONT) for it in nodes.values()]
 elif "control" not in sys.argv:
     nodes[n].send_signal(signal.SIGSTOP)
     time.sleep(0.3)
