@@ -17,4 +17,7 @@ This was found in 0.5.0, and got a sentence in the manual (K47). It still fails 
 
 **The kind:** room that is counted in two units and reserved in one, also in the ballast and in quotas on files.
 
+**Looked at, and not built.** About 30 empty files would do, if the marks for inodes shrank to what is at hand, as those for bytes do by `Level::at_rest`. As they are, deletes need three quarters of up to 2,048 inodes each.
+But a restore's list of known files, and some twenty tests and scripts that sweep a store's files, know of `reserve` alone, and would each need a look.
+
 **Test.** `promise/no-free-inodes-stops-deletes`, which is expected to fail.

@@ -352,9 +352,10 @@ Nobody else has read these yet:
 
 - `a_fetch_gains_on_logs_that_grow_faster_than_its_rate` has disks of 256 MiB. With larger ones the leader now keeps what follows the first image (bug 1782), so there was nothing to gain on. Its load and its assertion are the same.
 - In `a_copy_that_only_just_keeps_up_with_its_feed_is_cancelled`, empty commits are now quick. Where they take a second too, pages are larger (bug 1258), and that move ends with a pause of 3 s.
-- One test and four scripts that add a plain partition to a pool give `--plain` (bug 1845).
+- One test and five scripts that add a plain partition to a pool give `--plain` (bug 1845).
 - The script of bug 1188 no longer dumps again after "this snapshot is gone" (bug 1929).
 The script of 1974 follows the manual's new step 1. `a_snapshot_of_some_lanes_does_not_stand_for_that_of_others` now requires a reset for a cursor of 0.6.0 (bug 1979).
 
 `a_proxys_own_bytes_are_no_sign_of_its_node` lets its first call after the outage fail (bug 2000). Nobody else has read that.
 The expected failure of 1096 now has four callers, since one no longer passes the bound surely. Nobody else has read that.
+- `stuck/a-storm-of-names-and-addresses` has cores of its own and stores on tmpfs, and must pass (bug 1484). Its limits, faults, load and seed are the same.

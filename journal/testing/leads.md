@@ -300,7 +300,7 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1911 | the clients | A read that the client's own certificate does not allow is `refused` in `apply`, where such a commit is `invalid`. On 0.6.0. |
 | 1912 | the clients | A second `load --group` of a dump with ages changes the root and the versions. The manual says that it changes nothing. |
 | 1914 | the operator's tools | Just after one `cluster restore` with kept letters, two dumps failed with "letters on their way". |
-| 1915 | the operator's tools | A purge beside a retirement's end failed with "that partition has been retired". |
+| 1915 | the operator's tools | A purge beside a retirement's end failed with "that partition has been retired". By reading, `compact --group` lists the partitions first, and fails if one is removed before its turn. A rerun leaves it out |
 | 1916 | the operator's tools | `backup check` passes with `leases/` removed, though `--at` is then refused for the idle time since the last backup. |
 | 1917 | the operator's tools | Keys expired up to 44 s late around reboots. |
 | 1918 | the callers' fixes | `dump --dir` says "no node runs here" while a node that doubts its disk runs there. |
@@ -311,7 +311,7 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
 | 1889 | CI | At a load of 100, `lose/abandoned-recovery-keeps-the-backups` met a second fork after its take-over. It held in five more runs |
 | 1897 | the control simulation | `control-sim`'s operator never gives `cluster replace --off` for a second replacement in the catalogue, so some seeds of its forced recoveries fail, on 0.6.0 too |
-| 1935 | the last fixes | `compact --group --timeout 10s` took 66 and 68 s in two storms, and exited 0. In one it asked no node to compact for 66 s, though the blackout lasted 9 |
+| 1935 | the last fixes | `compact --group --timeout 10s` took 66 and 68 s in two storms, and exited 0. In one it asked no node to compact for 66 s, though the blackout lasted 9. By reading, the call `Release` has no limit at the client, and its node waits up to three periods of the backups and 15 s for the receivers to be secured. That was not reproduced |
 | 1957 | [many machines](../clients/crowds-on-many-machines.md#what-stands-in-the-way) | With no injected fault, leaders on crowded virtual machines gave way 409 times in 330 s. In 17 of those the host had withheld under a fifth |
 | 1958 | the same | After a zone is killed, each light client sends about 500 packets. Commits on a starved machine then waited 6 s |
 | 1959 | the same | After that, ten leaders on one starved machine lost their leases beside a catalogue with no leader, and commits waited 13 s |

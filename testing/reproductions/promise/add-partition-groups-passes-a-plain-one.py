@@ -1,6 +1,6 @@
 """`add-partition --groups` that exits with 0 has given the pool a partition (P133).
 
-The operator forgets --groups, and runs the command again with it. With `control` both runs have it.
+The operator adds a plain partition, and runs the command again with --groups. With `control` both runs have it.
 """
 
 from isolation import isolate
@@ -17,7 +17,7 @@ system("ip", "link", "set", "lo", "up")
 pool, (new,) = Pool(partitions=1).form(), free_addrs(1)
 spawn("serve", "--cluster", pool.name, "--dir", TMP / "new", "--listen", new)
 add = "cluster", "add-partition", *pool.at, f"x={new}"
-run(*add, *["--groups"] * ("control" in sys.argv))
+run(*add, "--groups" if "control" in sys.argv else "--plain")
 again = call(*add, "--groups")
 move = call("cluster", "move", *pool.at, "--group", "acme", "--to", 1)
 verdict(

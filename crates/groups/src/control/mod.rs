@@ -34,6 +34,9 @@ use spares::{Found, Look};
 const PAUSE: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(10)];
 /// No more of the time between two looks counts, since a node may have been back meanwhile.
 const LONGEST_STEP: Duration = Duration::from_secs(20);
+/// A node purges its store only if it runs when its partition is removed. So the removal waits this long for
+/// one that may be restarting, and then no more, since nothing else depends on that node.
+const GRACE: Duration = Duration::from_secs(25);
 
 /// All that it remembers. A new leader starts afresh, which only delays what it does.
 #[derive(Default)]
@@ -46,6 +49,8 @@ pub struct Controller {
     begun: Vec<(Order, u64)>,
     /// The positions that no partition served at the last look.
     unserved: Positions,
+    /// Since when each emptied partition's history has been seen to have expired.
+    removable: BTreeMap<u32, Duration>,
     looked: Option<Duration>,
     /// In the active region, and in the standby one.
     were_braked: [bool; 2],
@@ -129,7 +134,8 @@ impl Controller {
         // However large the cluster, it rests for longer than it works.
         let least = (2 * (pool.0.now() - began)).max(PAUSE[0]);
         self.pause = if is_busy { least } else { (2 * self.pause).min(usual).max(least) };
-        Ok(Overview { pause: self.pause.min(PAUSE[1]), ..view })
+        let ends = self.removable.values().filter_map(|it| (*it + GRACE).checked_sub(pool.0.now()));
+        Ok(Overview { pause: ends.fold(self.pause.min(PAUSE[1]), Duration::min), ..view })
     }
 
     fn last_look(&self) -> Look<'_> {
@@ -292,7 +298,7 @@ impl Controller {
     }
 
     async fn retire<M: Machines>(
-        &self,
+        &mut self,
         pool: &Pool<M>,
         stores: &BTreeMap<u32, Weights>,
         view: &mut Overview,
@@ -315,15 +321,16 @@ impl Controller {
                     continue;
                 }
                 Some((Retirement::Ended, last)) if last <= store.expired => {
-                    // A restore to an earlier time needs its backups to reach this far. Its nodes have
-                    // nothing left to lose, so one that is down does not count.
-                    let ask = match pool.0.level() >= Level::SIX {
-                        true => Ask::BackedUp,
-                        false => Ask::Secured(Duration::ZERO),
+                    // A restore to an earlier time needs its backups to reach this far.
+                    let now = pool.0.now();
+                    let is_patient = now < *self.removable.entry(partition).or_insert(now) + GRACE;
+                    let (ask, what) = match is_patient || pool.0.level() < Level::SIX {
+                        true => (Ask::Secured(Duration::ZERO), "its nodes and its backups have"),
+                        false => (Ask::BackedUp, "its backups have"),
                     };
                     let secured = pool.0.call(partition, Call { origin: None, ask }).await;
                     if !matches!(secured, Ok((_, Reply::Secured(seq))) if seq >= last) {
-                        wait("its last commit is backed up");
+                        wait(&format!("{what} its last commit"));
                         continue;
                     }
                     ("removing", pool.0.remove(partition, last).await)

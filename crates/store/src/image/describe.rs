@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::catalog::{Catalog, Clients, Info, LogFile, Overview, Pages, ShardState};
+use crate::catalog::{Catalog, Clients, Info, LogFile, Overview, Pages, ShardState, Traces};
 use crate::format::batch::Stamp;
 use crate::format::{self, Name, VERSION, Versioned, entry};
 use crate::observer::Snapshot;
@@ -216,7 +216,7 @@ impl Image {
         let mut pages = vec![serialized(&self.catalog.overview)];
         pages.extend(encode_pages(&self.catalog.shards));
         pages.extend(encode_pages(self.catalog.clients.pages()));
-        pages.extend(encode_pages(&self.catalog.clients.traces.pages));
+        pages.extend(encode_pages(self.catalog.clients.traces.pages()));
         pages
     }
 
@@ -232,7 +232,7 @@ impl Image {
         catalog.shards = decode_pages(version, shard_pages)?;
         catalog.drop_doubtful_loads(version);
         catalog.clients = Clients::from_pages(decode_pages(version, client_pages)?);
-        catalog.clients.traces.pages = decode_pages(version, trace_pages)?;
+        catalog.clients.traces = Traces::from_pages(decode_pages(version, trace_pages)?);
         let sound = catalog.written().all(|(shard, state)| {
             let has_root = !state.logs.is_empty() || state.flushed_root == state.root;
             has_root && shard < shards && std::ptr::eq(catalog.shard(shard), state)

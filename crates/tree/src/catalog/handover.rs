@@ -302,6 +302,28 @@ mod tests {
     }
 
     #[test]
+    fn many_pieces_of_one_range_take_the_room_of_its_names_once() {
+        const NAMES: u32 = 60_000;
+        let (mut source, mut target) = (Table::default(), Table::default());
+        [&mut source, &mut target].into_iter().for_each(|it| it.0.fit(0));
+        (0..NAMES).for_each(|name| _ = source.save(of(1, &name.to_string()), 1));
+        for copy in 2..22 {
+            source.save(of(1, &format!("new in {copy}")), 1);
+            for piece in source.0.hand_over(1, copy, 0..source.1) {
+                target.apply(vec![], vec![piece]);
+            }
+        }
+        let count = target.0.traces.count();
+        assert!(count < 2 * NAMES as usize, "{count}");
+        for (copy, name) in (2..22).flat_map(|it| (0..NAMES).step_by(97).map(move |n| (it, n))) {
+            let id = Identity::new(of(copy, &name.to_string()), 1);
+            let is_unsaved = target.0.receipt(&id).is_none()
+                && target.0.would_remember(&id, &Forgotten::default());
+            assert!(!is_unsaved, "{copy} {name}");
+        }
+    }
+
+    #[test]
     fn a_later_round_has_only_the_new_traces() {
         let mut source = Table::default();
         let mut traces_after = |names: usize| {

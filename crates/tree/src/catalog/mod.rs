@@ -38,7 +38,7 @@ pub use stalls::Stalls;
 pub use stopwatch::Stopwatch;
 pub use timeline::PATIENCE_MICROS;
 pub use timeline::Timeline;
-pub use traces::{Trace, TracePage};
+pub use traces::{Trace, TracePage, Traces};
 
 use self::page::PAGE_SHARDS;
 use crate::format::record::{Position, Record};

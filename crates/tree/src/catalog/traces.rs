@@ -8,6 +8,8 @@
 //! No trace can be dropped, so a store whose traces have used their share of memory takes no new name.
 //! A *tenant*, whose names are confined to one group, must leave as much room as it has taken.
 
+mod sharing;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,11 +32,16 @@ const PARTS_OF_BUDGET: u64 = 4;
 /// In a tenant's trace, these bits of the hash are its group's. So its traces lie side by side.
 const TENANT_BITS: u64 = 0xffff << 48;
 
-/// The traces of all dropped names. No name is in two pages.
+/// Sorted, and no hash is there twice. The pages of several copies may [share](sharing) one.
+type Run = Arc<Vec<Trace>>;
+
+/// The traces of all dropped names. A name that came back after its run was shared is in two pages of its copy.
 #[derive(Clone, Default)]
 pub struct Traces {
-    /// Only a copy's last one grows, so the others are seldom written again.
-    pub pages: Pages<TracePage>,
+    /// Of those that a copy has alone, only the last grows, so the others are seldom written again.
+    pages: Pages<TracePage>,
+    /// The place of each run's first page.
+    firsts: Vec<usize>,
     /// What copies have gained after `watched_from`, and when. It is only in memory.
     additions: Arc<VecDeque<(Seq, u32, Vec<Trace>)>>,
     /// `None` while the table is as it was read.
@@ -46,8 +53,7 @@ pub struct Traces {
 pub struct TracePage {
     /// `None` for the clients that have no [`Scope`].
     pub(crate) copy: Option<u32>,
-    /// Sorted.
-    pub(crate) traces: Vec<Trace>,
+    pub(crate) traces: Run,
 }
 
 /// One dropped name.
@@ -70,6 +76,11 @@ fn tenant_of(name: &[u8]) -> Option<u64> {
 }
 
 impl Traces {
+    /// Each is stored whole.
+    pub fn pages(&self) -> &Pages<TracePage> {
+        &self.pages
+    }
+
     /// Whether a dropped client may have saved `number` under `name`.
     pub(super) fn covers(&self, name: &[u8], number: u64) -> bool {
         let (copy, name) = Scope::split(name);
@@ -83,17 +94,21 @@ impl Traces {
     /// Whether `name` has a trace already, or a memory `budget` has room for more.
     pub fn have_room_for(&self, name: &[u8], budget: u64) -> bool {
         let most = (budget / PARTS_OF_BUDGET) as usize / size_of::<Trace>();
-        let count: usize = self.pages.iter().flatten().map(|page| page.traces.len()).sum();
         let own = tenant_of(Scope::split(name).1).map_or(0, |tenant| self.count_of(tenant));
-        count + own < most.max(PAGE_TRACES) || self.covers(name, 0)
+        self.count() + own < most.max(PAGE_TRACES) || self.covers(name, 0)
+    }
+
+    /// How many take memory.
+    pub(super) fn count(&self) -> usize {
+        self.firsts.iter().map(|&at| self.page(at).traces.len()).sum()
     }
 
     fn count_of(&self, tenant: u64) -> usize {
-        let in_page = |page: &Arc<TracePage>| {
+        let in_page = |page: &TracePage| {
             page.traces.partition_point(|it| it.hash & TENANT_BITS <= tenant)
                 - page.traces.partition_point(|it| it.hash < tenant)
         };
-        self.pages.iter().flatten().map(in_page).sum()
+        self.firsts.iter().map(|&at| in_page(self.page(at))).sum()
     }
 
     pub(super) fn of(&self, copy: Option<u32>) -> impl Iterator<Item = &[Trace]> {
@@ -103,6 +118,7 @@ impl Traces {
     /// Other pages keep their places, so that none is written again.
     pub(super) fn forget(&mut self, copy: u32) {
         self.pages.iter_mut().for_each(|page| drop(page.take_if(|it| it.copy == Some(copy))));
+        self.recount();
     }
 
     /// At least those that `copy` has gained after the start of `seqs`. They end at the present.
@@ -133,29 +149,75 @@ impl Traces {
     fn add(&mut self, copy: Option<u32>, mut new: Vec<Trace>) {
         new.sort_unstable_by(|left, right| right.cmp(left));
         new.dedup_by_key(|trace| trace.hash);
-        // A name that came back keeps its place, so that only new names take more memory.
-        for page in self.pages.iter_mut().flatten().filter(|page| page.copy == copy) {
-            new.retain(|trace| {
-                let Some(at) = find(&page.traces, trace.hash) else { return true };
-                let old = &mut Arc::make_mut(page).traces[at];
-                old.highest = old.highest.max(trace.highest);
-                false
-            });
-        }
+        new.reverse();
+        let has = |page: &[Trace], new: &Trace| {
+            find(page, new.hash).is_some_and(|at| page[at].highest >= new.highest)
+        };
+        self.of(copy).for_each(|page| new.retain(|it| !has(page, it)));
         if new.is_empty() {
             return;
         }
-        let is_open = |page: &TracePage| page.copy == copy && page.traces.len() < PAGE_TRACES;
-        let open = self.pages.iter().rposition(|page| page.as_deref().is_some_and(is_open));
-        let place = match open.or_else(|| self.pages.iter().position(Option::is_none)) {
-            Some(at) => &mut self.pages[at],
-            None => self.pages.push_mut(None),
-        };
-        let mut traces = [place.as_ref().map_or(&[][..], |page| &page.traces), &new].concat();
-        // This sort finds the two ordered halves, and merges them.
-        traces.sort();
-        *place = Some(Arc::new(TracePage { copy, traces }));
+        // A name that came back keeps its place, so that only new names take more memory.
+        for at in self.unshared(copy) {
+            let page = self.pages[at].as_mut().expect("it was just listed");
+            new.retain(|trace| {
+                let Some(at) = find(&page.traces, trace.hash) else { return true };
+                Arc::make_mut(&mut Arc::make_mut(page).traces)[at].highest = trace.highest;
+                false
+            });
+        }
+        self.share(copy, &mut new);
+        let is_open = |&at: &usize| self.page(at).traces.len() < PAGE_TRACES;
+        match self.unshared(copy).into_iter().rfind(is_open) {
+            _ if new.is_empty() => {}
+            Some(at) => self.set(&[at], merged(&self.page(at).traces, &new)),
+            None => self.add_pages([copy], &Arc::new(new)),
+        }
+        self.recount();
     }
+
+    /// The places of the pages whose runs `copy` has alone.
+    fn unshared(&self, copy: Option<u32>) -> Vec<usize> {
+        let is_own = |places: &Vec<usize>| places.len() == 1 && self.page(places[0]).copy == copy;
+        self.runs().into_iter().filter(is_own).flatten().collect()
+    }
+
+    fn page(&self, at: usize) -> &TracePage {
+        self.pages[at].as_ref().expect("only places with a page are listed")
+    }
+
+    /// Gives the pages at `places` another run. With an empty one they go.
+    fn set(&mut self, places: &[usize], run: Run) {
+        for &at in places {
+            let page = TracePage { copy: self.page(at).copy, traces: run.clone() };
+            self.pages[at] = (!run.is_empty()).then(|| Arc::new(page));
+        }
+    }
+
+    fn add_pages(&mut self, copies: impl IntoIterator<Item = Option<u32>>, run: &Run) {
+        for copy in copies {
+            let place = match self.pages.iter().position(Option::is_none) {
+                Some(at) => &mut self.pages[at],
+                None => self.pages.push_mut(None),
+            };
+            *place = Some(Arc::new(TracePage { copy, traces: run.clone() }));
+        }
+    }
+}
+
+/// Of two traces with one hash, it has the higher.
+fn merged(old: &[Trace], new: &[Trace]) -> Run {
+    let mut traces = [old, new].concat();
+    // This sort finds the two ordered halves, and merges them.
+    traces.sort();
+    traces.dedup_by(|later, kept| {
+        let is_same = later.hash == kept.hash;
+        if is_same {
+            kept.highest = later.highest;
+        }
+        is_same
+    });
+    Arc::new(traces)
 }
 
 fn find(page: &[Trace], hash: u64) -> Option<usize> {

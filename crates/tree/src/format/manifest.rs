@@ -26,7 +26,7 @@ pub use unsynced::{LogId, Unsynced};
 
 use super::record::Position;
 use super::{Name, VERSION, Versioned};
-use crate::catalog::{Catalog, Clients, Overview, Pages, ShardPage, ShardState, TracePage};
+use crate::catalog::{Catalog, Clients, Overview, Pages, ShardPage, ShardState, TracePage, Traces};
 use crate::disk::{Files, Handle};
 use crate::tree::Voucher;
 use crate::{Result, Root, ShardId, limits};
@@ -128,7 +128,7 @@ impl Manifest {
             directories: lists::write(catalog, base, &mut file),
             client_pages: file.add_changed(catalog.clients.pages(), old_clients, PageFile::defer),
             trace_pages: file.add_changed(
-                &catalog.clients.traces.pages,
+                catalog.clients.traces.pages(),
                 old_traces,
                 PageFile::defer,
             ),
@@ -204,8 +204,9 @@ impl Manifest {
             old_clients,
         )?);
         base.into_iter().for_each(|(_, base)| catalog.clients.quarters = base.clients.quarters);
-        catalog.clients.traces.pages =
+        let traces =
             read_pages(files, self.page_version, &self.trace_pages, base.map(Self::traces))?;
+        catalog.clients.traces = Traces::from_pages(traces);
         catalog.drop_doubtful_loads(self.page_version);
         Ok(catalog)
     }
@@ -231,7 +232,7 @@ impl Manifest {
     fn traces<'a>(
         (manifest, catalog): (&'a Manifest, &'a Catalog),
     ) -> (&'a [Option<PageRef>], &'a Pages<TracePage>) {
-        (&manifest.trace_pages, &catalog.clients.traces.pages)
+        (&manifest.trace_pages, catalog.clients.traces.pages())
     }
 
     /// The size of all its pages, which is the most that a checkpoint writes to each twin.

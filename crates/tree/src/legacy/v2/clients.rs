@@ -79,7 +79,7 @@ impl Versioned for catalog::TracePage {
 
 impl Upgrade<catalog::TracePage> for Vec<Trace> {
     fn upgrade(self) -> catalog::TracePage {
-        catalog::TracePage { copy: None, traces: self.upgrade() }
+        catalog::TracePage { copy: None, traces: Upgrade::<Vec<_>>::upgrade(self).into() }
     }
 }
 
