@@ -359,3 +359,4 @@ The script of 1974 follows the manual's new step 1. `a_snapshot_of_some_lanes_do
 `a_proxys_own_bytes_are_no_sign_of_its_node` lets its first call after the outage fail (bug 2000). Nobody else has read that.
 The expected failure of 1096 now has four callers, since one no longer passes the bound surely. Nobody else has read that.
 - `stuck/a-storm-of-names-and-addresses` has cores of its own and stores on tmpfs, and must pass (bug 1484). Its limits, faults, load and seed are the same.
+Two tests of `groups-sim` follow the index of outboxes (bug 1773): `rounds.rs` gives `next_old_stubs` its seeks, and `mail.rs` lists outboxes by the index, and checks that against their keys. Nobody else has read that.
