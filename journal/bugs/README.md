@@ -255,7 +255,7 @@ so a bug that touches two areas stands under only one.
 - [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
 - [2001](2001-erase-rewrites-all-of-its-range.md) `erase` rewrites all of its group's range
 
-## Letters (56)
+## Letters (57)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -313,8 +313,9 @@ so a bug that touches two areas stands under only one.
 - [1965](1965-plain-load-drops-a-replayed-letter-that-deletes.md) After a restore, a plain load makes a replayed letter vanish that it did not bring back
 - [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md) After a restore and a plain load of one lane, a replayed letter applies twice
 - [1972](1972-replay-of-an-old-releases-commit-doubles-its-letter.md) A replay after a group's restore doubled a letter that 0.6.0 had posted
+- [2005](2005-index-entries-make-a-broadcast-too-large.md) The index's entries make a broadcast too large that 0.6.0 saves (promise, minor)
 
-## Retention, timers and holds (115)
+## Retention, timers and holds (116)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -977,7 +978,6 @@ so a bug that touches two areas stands under only one.
 - [1883](1883-upgrade-calls-a-saved-keyed-commit-invalid.md) Across the upgrade, the repeat of a saved keyed commit was called invalid
 - [1970](1970-going-back-and-upgrading-again-loses-a-value.md) Going back and upgrading again loses a value, and stops timers
 
-## The cluster's control (106)
 ## The cluster's control (107)
 
 - [5](005-grown-node-serves-another-store.md) A node that had grown served an old or empty store for good
@@ -1088,7 +1088,6 @@ so a bug that touches two areas stands under only one.
 - [1993](1993-new-partition-is-invalid-beside-a-cut-off-seed.md) A client calls a moved group's commits invalid while its seed is cut off. New in 0.7.0
 - [1996](1996-woken-members-save-before-they-hear-the-catalogue.md) Woken members of a recreated partition saved commits that were lost, though they could reach the catalogue
 
-## Replication (65)
 ## Replication (67)
 
 - [6](006-old-sole-voter-leads.md) An old disk that said "sole voter" led beside the real leader
@@ -1156,7 +1155,7 @@ so a bug that touches two areas stands under only one.
 - [1961](1961-old-followers-complaint-counts-as-one-caller.md) A complaint through a follower of 0.6.0 counted as one caller
 - [1983](1983-commits-wait-for-a-rationed-follower.md) After a cut that reached one follower first, commits waited for a rationed replay
 - [1991](1991-leader-that-its-proxy-cannot-reach-never-gives-way.md) Behind an HTTP/2 proxy, a leader that is out of reach keeps its place, and its partition stops
-- [1992](1992-outage-whose-leader-dies-sets-the-clock-back.md) An outage whose leader dies sets the timers' clock back
+- [1992](1992-outage-whose-leader-dies-sets-the-clock-back.md) An outage whose leader falls silent sets the timers' clock back
 - [1998](1998-a-crowds-searches-keep-its-leader-slow.md) After a pause, the searches of 10,000 clients keep their leader slow for good
 
 ## Memory and overload (23)
