@@ -319,4 +319,5 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
 | 1986 | [light partitions](../replication/light-partitions.md#a-wrong-guess-the-bar-needs-no-limit) | `sick_nodes.py --rate 1000` failed `death` and `starvation` on its reads' p99, on shared cores. In a second pair of runs this release passed both and 0.6.0 failed both. With no fault that p99 went from 1.1 to 10 ms between seconds, where the script allows a factor of two. It needs quiet cores |
 | 1984 | [a planned switch](../bugs/1984-far-client-is-held-to-one-window.md) | A switch at 25,000 commits/s failed requests of four clients. One cause is fixed, which alone does not explain that run |
+| 2002 | the control simulation | 2 of 30 seeds with forced recoveries failed, since a commit that was lost "has a second receipt" and was seen after the loss. Both were above the loss. By reading, a read saw the retry before its receipt came, which the ledger takes for the first save. It happens without the fixes of leases and recoveries too |
 | 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |

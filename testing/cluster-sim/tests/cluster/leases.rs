@@ -31,6 +31,7 @@ fn split(seed: u64) -> (Cluster, [usize; 2], usize) {
 #[test]
 fn a_recovery_just_after_the_others_have_died_does_not_wait_for_their_votes() {
     let mut cluster = Cluster::created(1);
+    cluster.run_for(ms(2000));
     let leader = cluster.await_health();
     [leader, (leader + 1) % 3].into_iter().for_each(|node| cluster.kill(node));
     cluster.run_for(ms(50));

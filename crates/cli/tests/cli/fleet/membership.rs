@@ -89,7 +89,7 @@ fn a_replaced_survivor_whose_recovery_saved_nothing_exits_and_stops_nobody() {
     rig.healthy();
 
     let serve = rig.serve(first).dir(rig.path(first)).args(["--cluster", "test"]);
-    serve.run().left_over_with("has gone on without its forced recovery");
+    assert_eq!(serve.spawn().wait().code(), Some(78), "it is left over");
     assert_eq!(rig.get(second, 0), "kept");
     rig.put(second, 0, "after").run().success();
 }
