@@ -13,14 +13,14 @@ from dataclasses import asdict
 from itertools import chain
 from pathlib import Path
 
-from . import admin, check, clock, faults, floor, load, meter, records, witness
+from . import admin, check, clock, faults, floor, load, meter, records, rest, witness
 from .plan import FIRST_REST, REST, Plan
-from .records import Record, Recorder
+from .records import Recorder
 from .server import Server
 from .site import Site
 
-# Nodes stay up this long after the end, for the slowest witness's last read.
-LINGER = 6
+# Nodes stay up this long after the end, for a late rest and the slowest witness's last read.
+LINGER = rest.OVERTIME + 2
 
 
 async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: Path) -> None:
@@ -53,7 +53,8 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
             _time_trips(site),
             meter.machine(site, "spent", 0, plan.duration),
             *(meter.node(site, server) for server in servers.values()),
-            *(_rest(site, server) for server in servers.values()),
+            *(_weigh(site, server) for server in servers.values()),
+            *(rest.judge(site, server) for server in servers.values()),
             *(
                 faults.suffer(site, server, fault)
                 for fault in plan.schedule()
@@ -91,18 +92,11 @@ async def _time_trips(site: Site) -> None:
             site.out.write(kind="trip", host=site.host, ms=statistics.median(trips))
 
 
-async def _rest(site: Site, server: Server) -> None:
-    """Measure a node while it gets only empty commits: before the load, and at the end.
-
-    A stalled disk can push an earlier commit's checkpoint, or an election, into a rest. If the
-    node's status shows that, it excuses the writes of one rest, but never those of both.
-    """
-    may_excuse = True
+async def _weigh(site: Site, server: Server) -> None:
+    """Record what a node uses while it gets only empty commits: before the load, and at the end."""
     for kind, start in (("quiet", FIRST_REST), ("settled", site.plan.end - REST)):
         if site.started > start:
             continue
-        await site.clock.until(start - 2)
-        asked = asyncio.create_task(_leader_if_checkpointed(site, server, start - 1))
         try:
             await site.clock.until(start)
             before = server.usage()
@@ -113,35 +107,6 @@ async def _rest(site: Site, server: Server) -> None:
         cpu = (after["cpu_s"] - before["cpu_s"]) / REST
         figures = {"cpu": cpu, "resident": after["resident"], "sockets": after["sockets"]}
         site.out.write(kind=kind, addr=server.node.addr, **figures)
-        fence = await asked
-        if not (written := after["written"] - before["written"]):
-            continue
-        how = f"{server.node.addr} wrote {written} bytes from second {start} on"
-        if may_excuse and (not fence or fence != (await _status(site, server)).get("fence")):
-            may_excuse = False
-            site.out.write(kind="excused", partition=server.node.partition, how=how)
-        else:
-            site.broken(server.node.partition, check.Broken("dirty only", how))
-
-
-async def _status(site: Site, server: Server) -> Record:
-    node = server.node
-    return await site.result("status", f"--addr={node.addr}", f"--partition={node.partition}")
-
-
-async def _leader_if_checkpointed(site: Site, server: Server, at: int) -> str | None:
-    """Give the leader's fence, if a checkpoint of this node covers all that its partition saved.
-
-    A new leader's first entry has no seq, so a node that has yet to save it shows no lag and
-    nothing to replay. Only an earlier look at the fence tells of that election.
-    """
-    earlier = (await _status(site, server)).get("fence")
-    await site.clock.until(at)
-    status = await _status(site, server)
-    own = [it for it in status.get("nodes", []) if it["addr"] == server.node.addr]
-    if not own or (own[0]["lag"], own[0].get("replay_bytes")) != (0, 0):
-        return None
-    return None if earlier and earlier != status["fence"] else status["fence"]
 
 
 async def _observe(site: Site, server: Server) -> None:

@@ -97,7 +97,8 @@ def _faults(run: Run) -> Record:
     return {
         "faults": dict(Counter(outage.what for outage in run.outages)),
         "seconds that faults waited for health": sorted(round(w, 1) for w in waits if w > 1.5),
-        "rests whose writes were excused": len(run.by_kind["excused"]),
+        "rests measured anew after an election": len(run.by_kind["rest repeated"]),
+        "nodes that had no rest before the load": len(run.by_kind["no first rest"]),
         "faults skipped": len(run.by_kind["skipped"]),
         "seconds for cluster replace": [round(it["took"], 1) for it in run.by_kind["replaced"]],
         "seconds for cluster add-replicas": [round(it["took"], 1) for it in run.by_kind["grown"]],

@@ -139,3 +139,19 @@ async def run(site: Site, partition: int) -> None:
     if process and process.stdin:
         process.stdin.close()
         await process.wait()
+
+
+async def idle(site: Site, partition: int) -> None:
+    """Go on with empty commits after the witnesses have ended, until cancelled."""
+    await site.clock.until(site.plan.end)
+    apply, pipe = [site.binary, "apply", *_target(site, partition)], asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(*apply, stdin=pipe, stdout=pipe)
+    assert process.stdin and process.stdout
+    try:
+        while True:
+            process.stdin.write(b'{"ops": []}\n')
+            await process.stdout.readline()
+            await asyncio.sleep(GAP)
+    finally:
+        process.stdin.close()
+        await process.wait()
