@@ -59,7 +59,9 @@ class Storm:
         raise RuntimeError(f"{argv} does not start")
 
     def command(self, *args: str) -> Any:
-        return json.loads(call([SHARDROOT, *args, "--addr", self.nodes]).stdout or "{}")
+        done = call([SHARDROOT, *args, "--addr", self.nodes])
+        print(done.stderr, end="", file=self.log, flush=True)
+        return json.loads(done.stdout or "{}")
 
     def send(self, gateway: str, request: Any, key: str | None = None, wait: float = 1) -> Call:
         headers = {"Content-Type": "application/json"} | ({"Idempotency-Key": key} if key else {})
@@ -70,7 +72,8 @@ class Storm:
             response = connection.getresponse()
             result, status = json.load(response), response.status
         text = request.get("ops", [{}])[0].get("value")
-        return Call(request["group"], text, bool(key), began, time.monotonic(), status, result)
+        ended, has_if = time.monotonic(), bool(request.get("if"))
+        return Call(request["group"], text, bool(key), has_if, began, ended, status, result)
 
     def post(self, seed: str) -> None:
         rng, calls = random.Random(seed), self.record.calls
@@ -82,8 +85,9 @@ class Storm:
             if self.calm.is_set():
                 return
             elif (kind := rng.randrange(10)) == 0:
-                door = rng.choice([{"op": "put", "value": ""}, {"op": "delete"}]) | DOOR
-                self.send(gateway, {"group": group, "ops": [door]}, wait=0.2)
+                door = rng.choice([{"op": "put", "value": text}, {"op": "delete"}]) | DOOR
+                turn = self.send(gateway, {"group": group, "ops": [door]}, wait=0.2)
+                self.record.turns.append(turn)
             elif kind == 1:
                 calls.append(self.send(gateway, {"group": group, "get": COUNT}))
             elif kind == 2:
@@ -105,6 +109,7 @@ class Storm:
     def follow(self, group: str, query: str) -> str:
         """Reads a feed until it breaks or the storm ends, and gives the query that resumes it."""
         fed, unsaved = self.record.fed.setdefault(group, []), list[Message]()
+        door = self.record.doors.setdefault(group, {})
         is_last, start = self.calm.is_set(), f"/v1/watch?group={group}&lane=c"
         connection = HTTPConnection(
             random.choice(self.gateways), timeout=PATIENCE if is_last else 2
@@ -114,6 +119,8 @@ class Storm:
             for line in map(json.loads, connection.getresponse()):
                 puts = [it for it in line.get("ops", ()) if it.get("key", "").startswith("m/")]
                 unsaved += [(it["key"], it["value"], line["seq"]) for it in puts]
+                for turn in (it for it in line.get("ops", ()) if it.get("key") == DOOR["key"]):
+                    door[line["seq"]] = turn.get("value")
                 if "cursor" in line:
                     fed += unsaved
                     query, unsaved = "&from=" + line["cursor"], []
@@ -146,7 +153,9 @@ class Storm:
 
     def move(self, group: str) -> None:
         to = 1 - self.command("locate", "--group", group).get("partition", 0)
-        self.command("cluster", "move", "--group", group, f"--to={to}")
+        moved = self.command("cluster", "move", "--group", group, f"--to={to}")
+        home = self.command("locate", "--group", group).get("partition")
+        self.record.moves.append((group, "tenure" in moved and home == to))
 
     def play(self, seed: int, decks: int) -> None:
         rng = random.Random(seed)
