@@ -62,8 +62,6 @@ def play(seed: int, is_timed: bool) -> NoReturn:
     pool.await_backups()
     traffic.stop()
 
-    failed = [it for it in traffic.all_sent() if not it.is_saved] + traffic.failed_moves
-    expect(not failed and set(traffic.bulk) == {None}, f"{traffic.bulk} and {failed[:3]} failed")
     traffic.check()
     expect(not (fired := prometheus.fired()), f"alerts have fired: {fired}")
     longest = max(it.took_s for it in traffic.all_sent())

@@ -78,6 +78,9 @@ class Node:
     def empty(self) -> None:
         shutil.rmtree(self.dir)
 
+    def images(self) -> int:
+        return self.log.read_text().count("installed seq")
+
 
 class Mixed:
     """Two partitions of three nodes and a catalogue, which the old release has created."""

@@ -44,11 +44,11 @@ class Storm:
         self.pool.drain(node, "--to-downgrade")
         node.stop()
         node.empty()
-        before = node.log.read_text().count("installed seq")
+        before = node.images()
         node.start(OLD)
         say("took back", node.addr)
         self.settle()
-        expect(node.log.read_text().count("installed seq") > before, "it has fetched no image")
+        expect(node.images() > before, "it has fetched no image")
 
     def check_spare(self, spare: Node) -> None:
         """An upgraded catalogue passes it over, and names it, until it is upgraded too."""

@@ -143,8 +143,12 @@ class Traffic:
 
     def await_progress(self) -> None:
         """Until every group has saved a few more commits."""
-        due = {group: len(sent) + 5 for group, sent in self.sent.items()}
-        has_all = within(PATIENCE_S, lambda: all(len(self.sent[it]) >= due[it] for it in GROUPS))
+
+        def saved(group: str) -> int:
+            return sum(it.is_saved for it in self.sent[group])
+
+        due = {group: saved(group) + 5 for group in GROUPS}
+        has_all = within(PATIENCE_S, lambda: all(saved(it) >= due[it] for it in GROUPS))
         expect(has_all, f"commits have stopped: {self.crashes}")
 
     def erase(self, binary: str) -> None:
@@ -200,6 +204,9 @@ class Traffic:
         return applied
 
     def check(self) -> None:
+        """No fault lasts as long as a request may wait, so none may fail."""
+        failed = [it for it in self.all_sent() if not it.is_saved] + self.failed_moves
+        expect(not failed and set(self.bulk) == {None}, f"{self.bulk} and {failed[:3]} failed")
         again = run(NEW, "apply", *self.flags, stdin=lines(self.once))
         for first, later in zip(self.receipts, again, strict=True):
             expect(first["seq"] == later.get("seq"), f"the receipt {first} has become {later}")
