@@ -390,6 +390,7 @@ so a bug that touches two areas stands under only one.
 - [1461](1461-a-rerun-of-load-doubled-its-timers.md) A rerun of `load` set each timer a second time
 - [1480](1480-interrupted-rule-lands-after-its-removal.md) An interrupted `retention set` landed behind a later command that changed nothing (the rest of 1315)
 - [1483](1483-load-ages-a-key-that-was-written-again.md) A group's `load` gave its dump's age to a key that a client had just written
+- [1560](1560-pools-feed-loses-a-held-timers-mark.md) The feed of all groups does not say that a held group's timer ran out
 - [1640](1640-timers-take-a-full-disks-room-for-deletes.md) Timers take the room that a full disk keeps for deletes
 - [1643](1643-damaged-timers-stop-their-groups-reads.md) Damaged timers stop all reads of their group
 - [1671](1671-stale-read-shows-an-expired-key.md) A stale read shows a key after its timer has run out
@@ -627,7 +628,7 @@ so a bug that touches two areas stands under only one.
 - [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 
-## Feeds and observers (87)
+## Feeds and observers (88)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -694,6 +695,7 @@ so a bug that touches two areas stands under only one.
 - [1347](1347-feeds-searches-fill-their-connection.md) Thousands of feeds each searched for the new leader, and kept each other from finding it
 - [1372](1372-async-feed-ends-in-silence.md) An async feed ends in silence after a wait for it timed out
 - [1520](1520-feeds-pass-the-gateways-memory.md) Feeds of large commits take a gateway past its memory bound
+- [1563](1563-feeds-take-a-holds-removal-for-a-drop.md) Feeds take the removal of a group's last hold for a dropped copy
 - [1670](1670-stale-read-goes-back-behind-a-feed.md) A stale read missed what its own client had seen in a feed
 - [1713](1713-snapshots-with-the-last-release-serve-old-data.md) Three snapshots with the last release served old data
 - [1719](1719-cut-snapshot-looks-whole-over-http-1-0.md) A snapshot that was cut short looked whole over HTTP/1.0
@@ -1210,7 +1212,7 @@ so a bug that touches two areas stands under only one.
 - [1977](1977-stale-reads-behind-a-proxy-never-leave-a-silent-node.md) Behind an HTTP/2 proxy, a client with `max_stale` stays with a paused copy
 - [2000](2000-a-test-races-the-end-of-its-connection.md) A test raced the end of its connection
 
-## The store and its disk (134)
+## The store and its disk (136)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1323,6 +1325,8 @@ so a bug that touches two areas stands under only one.
 - [1209](1209-parked-commit-is-never-woken.md) A change of a group's rule can wait for ever on a quiet store
 - [1229](1229-dead-file-system-is-called-damage.md) A dead file system's read errors are called damage, with advice to restore
 - [1371](1371-shed-reads-stop-commits.md) Shed reads stop a client's commits, long after the overload
+- [1561](1561-small-held-deletes-make-a-huge-batch.md) Small deletes of large held values make one huge batch
+- [1562](1562-put-with-a-blank-ends-a-held-value.md) A put whose key has a blank replaces a held value, and nothing preserves it
 - [1580](1580-compactions-use-up-history.md) Compactions of a small group use up the history
 - [1601](1601-cold-reads-fall-off-the-rings.md) A crowd of cold reads falls off the rings, and crowds out commits
 - [1602](1602-large-node-stays-behind-after-a-crash.md) After a crash, a large lone node that has too many reads stays behind its commits
