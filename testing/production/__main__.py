@@ -27,6 +27,8 @@ the rate held `again`.
 
 A run marked † measured the machine: the generators were `late`, a thread or the cores of theirs
 were full, they shared the copies' cores, or the host had `stolen` some.
+
+It exits 1 after a wrong answer, a failed switch, or standbys that end at another root.
 """
 
 import argparse
@@ -161,4 +163,4 @@ if args.rounds > 1 or len(results) > 1:
 expiry = Path("/proc/sys/vm/dirty_expire_centisecs").read_text().strip()
 if expiry != "3000":
     print(f"vm.dirty_expire_centisecs is {expiry} here, and not Linux's default of 3000")
-sys.exit(any(it.count("wrong") for runs in results.values() for it in runs))
+sys.exit(not all(it.is_right for runs in results.values() for it in runs))

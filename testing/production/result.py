@@ -61,6 +61,7 @@ class Result:
     shares_cores: bool
     fault_at: int | None
     standbys: str = ""
+    are_standbys_sound: bool = True
 
     @cached_property
     def whole(self) -> Slice:
@@ -74,8 +75,12 @@ class Result:
         return sum(int(report[field]) for report in self.reports)
 
     @property
+    def is_right(self) -> bool:
+        return self.count("wrong") == 0 and self.are_standbys_sound
+
+    @property
     def holds(self) -> bool:
-        return is_quick(self.whole) and self.count("errors") + self.count("wrong") == 0
+        return is_quick(self.whole) and self.count("errors") == 0 and self.is_right
 
     @property
     def mark(self) -> str:

@@ -5,6 +5,7 @@ import re
 import statistics
 import threading
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from copies import Copy
@@ -21,7 +22,9 @@ class Standbys:
     def __init__(self, world: World, server: Path, first: Copy, copies: list[Copy]) -> None:
         self.world, self.server, self.addr, self.copies = world, server, first.addr, copies
         self.lags: list[float] = []
-        self.switches: list[str] = []
+        # Each gives what to print, and whether it succeeded.
+        self.switches: list[Future[tuple[str, bool]]] = []
+        self.switcher = ThreadPoolExecutor()
         world.claim(world.west, [copy.addr for copy in copies])
         with world.west.inside():
             for copy in copies:
@@ -43,29 +46,31 @@ class Standbys:
                 time.sleep(LOOK_SECONDS)
 
     def switch(self, to: str) -> None:
-        def run() -> None:
+        def run() -> tuple[str, bool]:
             began = time.monotonic()
             done = call(
                 [self.server, "cluster", "region", "switch", "--to", to, "--addr", self.addr]
             )
-            self.switches.append(
-                done.stderr if done.returncode else f"{time.monotonic() - began:.1f}s"
-            )
+            took = f"{time.monotonic() - began:.1f}s"
+            return (f"FAILED: {done.stderr.strip()}", False) if done.returncode else (took, True)
 
-        background(run)
+        self.switches.append(self.switcher.submit(run))
 
-    def end(self) -> str:
-        """What the lags were, in ms, and whether all six copies have come to one root."""
+    def end(self) -> tuple[str, bool]:
+        """The lags in ms, and whether each switch succeeded and all six copies have one root."""
+        switches = [it.result() for it in self.switches]
         self.has_ended.set()
 
         def are_alike() -> bool:
             status = json.loads(system(self.server, "cluster", "status", "--addr", self.addr))
             roots = [node["root"] for node in status["partitions"][0]["nodes"]]
-            return len(roots) == 6 and len(set(roots)) == 1
+            return len(roots) == 6 and len(set(roots)) == 1 and all(roots)
 
         cuts = statistics.quantiles(self.lags, n=100)
-        return (
+        is_equal = bool(poll(20, are_alike))
+        figures = (
             f"lag p50={cuts[49]:.0f} p99={cuts[98]:.0f} max={max(self.lags):.0f} "
-            f"roots={'equal' if poll(20, are_alike) else 'DIFFER'}"
-            + "".join(f" switch={it}" for it in self.switches)
+            f"roots={'equal' if is_equal else 'DIFFER'}"
+            + "".join(f" switch={it}" for it, _ in switches)
         )
+        return figures, is_equal and all(is_done for _, is_done in switches)

@@ -61,7 +61,9 @@ def run(args: Namespace, server: Path, generator: Path, setting: Setting, seed: 
         if standbys and args.switch:
             steps = [lambda _: standbys.switch("west"), lambda _: standbys.switch("home")]
         result = measure(args, Generators(args, generator, copies, setting, seed), copies, steps)
-        result.standbys = f" | {standbys.end()}" if standbys else ""
+        if standbys:
+            figures, result.are_standbys_sound = standbys.end()
+            result.standbys = f" | {figures}"
         if args.stages:
             print_stages(copies)
         sys.stderr.writelines((home / "log").read_text().splitlines(True)[: args.log_lines])
