@@ -155,6 +155,18 @@ class Trial:
             print(args, done.stdout, done.stderr, file=log)
         return [] if done.returncode else [json.loads(it) for it in done.stdout.splitlines()]
 
+    def restore(self, pod: str) -> bool:
+        """Say whether the backups of partition 0, as that pod sees them, are whole and restore."""
+        source = ["--from=/backups/partition-0", "--backup-key=/keys/backup.key"]
+        commands = [["backup", "check"], ["restore", f"--dir=/backups/drill-{time.time_ns()}"]]
+        for command in commands:
+            done = call(self.pod(pod).sandbox.argv(["shardroot", *command, *source]))
+            with (self.folder / "commands.log").open("a") as log:
+                print(command, done.stdout, done.stderr, file=log)
+            if done.returncode:
+                return False
+        return True
+
     def await_pool(self, revision: int, release: str = "prod") -> dict[object, list[str]]:
         """Wait until that revision's pool is sound, and give each partition's pods."""
         job = f"/apis/batch/v1/{WITHIN}/jobs/{release}-grow-{revision}"
@@ -237,8 +249,6 @@ def roll(trial: Trial, partitions: dict[object, list[str]]) -> None:
         "a stop is put off", lambda: first.deleted.is_set() and "error: " in log.read_text()
     )
     assert (first.name, False) not in kubelet.changes[start:]
-    # The waiting drain may see that it is sound before its next probe does.
-    kubelet.note(down.name, is_up=True)
     kubelet.held_down.clear()
 
     def has_rolled() -> bool:
@@ -286,7 +296,7 @@ def run(trial: Trial) -> None:
     assert "cannot fall" in (hook.sandbox.home / "log").read_text()
     system(*trial.helm("rollback", "prod", 2))
     assert not any(trial.pod(name).deleted.is_set() for name in partitions[1])
-    trial.until("a backup", lambda: list(trial.folder.glob("volumes/backups/partition-0/*/*")))
+    trial.until("a backup that restores", lambda: trial.restore(partitions[0][0]))
 
     trial.until("its retirement", lambda: trial.shardroot("cluster", "retire", "--partition=1"))
     logs = [trial.pod(name).sandbox.home / "log" for name in partitions[1]]

@@ -67,6 +67,7 @@ class Pod:
         if process.poll() is None:
             if hook := container.get("lifecycle", {}).get("preStop"):
                 self.sandbox.start(hook["exec"]["command"]).wait()
+            self.kubelet.note_the_ready()
             self.kubelet.note(self.name, is_up=False)
             process.terminate()
             assert process.wait() == 0 or not hook, f"{self.name} did not stop cleanly"
@@ -76,15 +77,19 @@ class Pod:
         self.is_ready = False
         self._report("Running")
 
-    def _heed(self, kind: str, probe: Object) -> None:
+    def passes(self, probe: Object) -> bool:
+        """Make that probe now."""
         ports = {it["name"]: it["containerPort"] for it in self.sandbox.container["ports"]}
         port, timeout = ports[probe["httpGet"]["port"]], probe["timeoutSeconds"]
         try:
             with closing(HTTPConnection(self.sandbox.ip, port, timeout=timeout)) as connection:
                 connection.request("GET", probe["httpGet"]["path"])
-                passed = connection.getresponse().status == 200
+                return connection.getresponse().status == 200
         except (OSError, HTTPException):
-            passed = False
+            return False
+
+    def _heed(self, kind: str, probe: Object) -> None:
+        passed = self.passes(probe)
         if kind == "livenessProbe":
             self.failed_liveness = 0 if passed else self.failed_liveness + 1
             assert self.failed_liveness < probe["failureThreshold"], f"{self.name} is not live"
@@ -118,6 +123,13 @@ class Kubelet:
     def note(self, name: str, *, is_up: bool) -> None:
         """Add to `changes`."""
         self.changes.append((name, is_up))
+
+    def note_the_ready(self) -> None:
+        """Ask the pods that are not known to be ready, since a drain need not wait for a probe."""
+        for pod in self.current(""):
+            probe = pod.sandbox.container.get("readinessProbe")
+            if probe and not pod.is_ready and not pod.deleted.is_set() and pod.passes(probe):
+                self.note(pod.name, is_up=True)
 
     def current(self, prefix: str) -> list[Pod]:
         """Give the pods whose names start so, but for those that have been removed."""
