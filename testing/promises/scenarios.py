@@ -516,12 +516,9 @@ class Scenario:
         force = ["cluster", "force-recover", "--partition", "catalogue", "--accept-data-loss"]
         force += ["--addr", survivor.addr, "--off", ",".join(node.addr for node in lost)]
         wait_until("its recovery", lambda: not self.rig.attempt(*force)[0])
-        recovered, leaders = monotonic(), self.leaders()
         self.start(lost)
         self.pause()  # A deposed leader may be the first to offer it a list.
-        self.heal()
-        if self.leaders() == leaders:  # A new leader fills it at once, and the old one within 10 s.
-            sleep(max(0, recovered + 11 - monotonic()))
+        self.heal()  # `cluster status --check` fails until it has the list.
         self.doubtful_election()
 
     @contextmanager
