@@ -27,6 +27,16 @@ pub fn text(value: &Value) -> &str {
     value.as_str().unwrap_or_default()
 }
 
+/// The `seq` that a recovery said it would go on from, if it told of any loss.
+pub fn kept_seq(told: &[String]) -> Option<u64> {
+    let seq = |why: &String| {
+        let word = word_after(why, ", at seq ").or(word_after(why, "is at seq "));
+        word.and_then(|it| it.parse().ok())
+            .unwrap_or_else(|| fail!("a loss is told with no seq: {why}"))
+    };
+    told.iter().map(seq).min()
+}
+
 impl Status {
     pub fn problems(&self) -> impl Iterator<Item = (u32, &str)> {
         let partition = |it: &Value| it["partition"].as_u64().map_or(CATALOGUE, |it| it as u32);
@@ -224,20 +234,16 @@ impl Storm {
         self.audit_lost_backups();
     }
 
-    /// Has a partition go on without its nodes that are off. Gives the `seq` that it said it would go on from.
-    pub fn force_recover(&mut self, partition: u32, flags: &str, keep: Machine) -> Option<u64> {
+    /// Has a partition go on without its nodes that are off. Gives the losses that it told of.
+    pub fn force_recover(&mut self, partition: u32, flags: &str, keep: Machine) -> Vec<String> {
         let line = format!(
             "cluster force-recover --partition {} {flags} --timeout 20s --addr ANY",
             name(partition)
         );
         self.has_recovered = true;
         let keep = self.has_ghosts.then_some(keep);
-        let done =
-            self.insist(Job { keep, ..Job::new(line).losing().ending_on(&["needs no recovery"]) });
-        let seq = |why: &String| {
-            word_after(why, ", at seq ").or(word_after(why, "is at seq "))?.parse().ok()
-        };
-        done.accepted.iter().map(|why| seq(why).unwrap_or(0)).min()
+        self.insist(Job { keep, ..Job::new(line).losing().ending_on(&["needs no recovery"]) })
+            .accepted
     }
 
     /// Gives the settings that a new catalogue lacks.

@@ -16,8 +16,10 @@ use shardroot_client::{CommitError, Item, Outcome};
 /// What an operator has given up, by a command that said so.
 #[derive(Clone, Debug)]
 pub struct Loss {
-    /// With none, any partition's commits and letters may be gone.
-    pub partition: Option<u32>,
+    pub partition: u32,
+    /// It takes what the partition had from others, or gave them: any commit of a tenant that has
+    /// moved to or from it, and letters to or from its tenants. Otherwise, what it saved itself.
+    pub is_of_dealings: bool,
     /// Commits up to this `seq` are kept.
     pub above: u64,
     /// So are those that were saved before this time.
@@ -26,6 +28,13 @@ pub struct Loss {
     pub until: Duration,
     /// Commits that an earlier loss has taken may come back.
     pub revives: bool,
+}
+
+impl Loss {
+    /// Whether it may touch the commits of a tenant that has been on those partitions.
+    fn reaches(&self, homes: &BTreeSet<u32>) -> bool {
+        homes.contains(&self.partition) && (!self.is_of_dealings || homes.len() > 1)
+    }
 }
 
 /// One request, and its answer.
@@ -56,12 +65,16 @@ struct Fact {
     lost_at: Option<Duration>,
     /// When it was first refused, and why.
     refusal: Option<(Duration, String)>,
+    /// It was refused at its first try, so no history can have it.
+    is_void: bool,
     /// The highest appended key that had been read when it was first sent.
     must_follow: Option<(Vec<u8>, Duration)>,
 }
 
 #[derive(Default)]
 struct Account {
+    /// Each partition that has answered it.
+    homes: BTreeSet<u32>,
     facts: BTreeMap<u64, Fact>,
     highest_key: Option<(Vec<u8>, Duration)>,
     /// Each letter that it was ever seen to have, by sender and number, with the last time before that it lacked it.
@@ -102,6 +115,9 @@ impl Ledger {
 
     /// Takes a tenant's next event. All losses that had begun by then must be known.
     pub fn enter(&mut self, tenant: usize, event: &Event) -> Result<(), String> {
+        let homes = &mut self.accounts[tenant].homes;
+        homes.extend(event.partition);
+        let losses = Vec::from_iter(self.losses.iter().filter(|it| it.reaches(homes)).cloned());
         let entered = match &event.kind {
             Kind::Commit(number, letter_to, outcome) => {
                 let account = &mut self.accounts[tenant];
@@ -111,16 +127,21 @@ impl Ledger {
                     must_follow: account.highest_key.clone(),
                     ..Fact::default()
                 });
-                fact.take(outcome, event, &self.losses)
-                    .map_err(|why| format!("commit {number} {why}"))
+                fact.take(outcome, event, &losses).map_err(|why| format!("commit {number} {why}"))
             }
-            Kind::Read(items) => self.read(tenant, items, event),
+            Kind::Read(items) => self.read(tenant, items, event, &losses),
         };
         let Event { began, partition, .. } = event;
         entered.map_err(|why| format!("tenant {tenant}, at {began:.3?} from {partition:?}: {why}"))
     }
 
-    fn read(&mut self, tenant: usize, items: &[Item], event: &Event) -> Result<(), String> {
+    fn read(
+        &mut self,
+        tenant: usize,
+        items: &[Item],
+        event: &Event,
+        losses: &[Loss],
+    ) -> Result<(), String> {
         let (account, mut present) = (&mut self.accounts[tenant], BTreeMap::new());
         for Item { key, value, version } in items {
             let name = text(key);
@@ -129,9 +150,9 @@ impl Ledger {
                 let fact = text(value).parse().ok().and_then(|it| account.facts.get_mut(&it));
                 let floor = fact.ok_or(format!("nobody wrote {name}"))?.must_follow.take();
                 let may_repeat = |time| {
-                    self.losses
-                        .iter()
-                        .any(|it| it.until >= time && (!self.is_pool || it.partition.is_none()))
+                    let mut own =
+                        self.losses.iter().filter(|it| account.homes.contains(&it.partition));
+                    own.any(|it| it.until >= time && (!self.is_pool || it.is_of_dealings))
                 };
                 if let Some((floor, _)) =
                     floor.filter(|it| it.0[..] >= key[..] && !may_repeat(it.1))
@@ -165,8 +186,8 @@ impl Ledger {
         (account.last_read, account.last_read_at) = (items.to_vec(), event.began);
         account.facts.iter_mut().try_for_each(|(number, fact)| {
             let judged = match present.get(number) {
-                Some(&version) => fact.is_there(None, version, event, &self.losses),
-                None => fact.is_absent(event, &self.losses),
+                Some(&version) => fact.is_there(None, version, event, losses),
+                None => fact.is_absent(event, losses),
             };
             judged.map_err(|why| format!("commit {number} {why}"))
         })
@@ -196,7 +217,11 @@ impl Ledger {
                 account.facts.iter().filter(|it| senders[sender].contains(&own_key(*it.0)));
             kept.find_map(|(&number, fact)| {
                 let (to, key) = (fact.letter_to?, letter_key(sender, number));
-                let mut losses = self.losses.iter().filter(|it| it.partition.is_none());
+                let homes = &account.homes | &self.accounts[to].homes;
+                let mut losses = self
+                    .losses
+                    .iter()
+                    .filter(|it| it.is_of_dealings && homes.contains(&it.partition));
                 let is_given_up = losses.any(|it| it.until >= fact.first_sent);
                 (!receivers[to].contains(&key) && !is_given_up)
                     .then(|| format!("tenant {to} lacks {key}, of {:.3?}", fact.first_sent))
@@ -237,6 +262,7 @@ impl Ledger {
     }
 }
 
+/// Each method takes only the losses that reach the commit's tenant.
 impl Fact {
     fn is_kept(&self) -> bool {
         self.saved.is_some() && self.lost_at.is_none()
@@ -266,6 +292,7 @@ impl Fact {
             }
             Err(CommitError::Unknown(..)) => Ok(()),
             Err(refusal) => {
+                self.is_void |= event.began == self.first_sent;
                 self.refusal.get_or_insert((
                     event.ended,
                     format!("refused at {:.3?} ({refusal})", event.ended),
@@ -286,7 +313,10 @@ impl Fact {
         let may_revive = |time| losses.iter().any(|it| it.revives && it.until >= time);
         // The history that refused it has been given up for one that had saved it.
         self.refusal.take_if(|it| {
-            losses.iter().any(|loss| loss.revives && (it.0..event.ended).contains(&loss.until))
+            !self.is_void
+                && losses
+                    .iter()
+                    .any(|loss| loss.revives && (it.0..event.ended).contains(&loss.until))
         });
         if let Some((_, why)) = &self.refusal {
             return Err(format!("is applied, though it was {why}"));
@@ -301,7 +331,7 @@ impl Fact {
     fn is_absent(&mut self, event: &Event, losses: &[Loss]) -> Result<(), String> {
         let Some((partition, seq, time)) = self.saved else { return Ok(()) };
         let covers = |loss: &Loss| {
-            loss.partition.zip(partition).is_none_or(|(ours, theirs)| ours == theirs)
+            (loss.is_of_dealings || partition.is_none_or(|it| it == loss.partition))
                 && seq > loss.above
                 && time >= loss.since
                 && self.last_seen <= loss.until
@@ -314,5 +344,73 @@ impl Fact {
         }
         self.lost_at.get_or_insert(event.began);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_client::Cause;
+
+    use super::*;
+    use crate::story::secs;
+
+    fn at(second: u64, partition: u32, kind: Kind) -> Event {
+        Event { began: secs(second), ended: secs(second), partition: Some(partition), kind }
+    }
+
+    fn has_it() -> Kind {
+        Kind::Read(vec![Item { key: own_key(1).into(), value: "1".into(), version: 5 }])
+    }
+
+    fn sent() -> Kind {
+        Kind::Commit(1, Some(1), Err(CommitError::Unknown(Cause::Unreachable, String::new())))
+    }
+
+    fn refused() -> Kind {
+        Kind::Commit(1, None, Err(CommitError::Refused(Cause::Fenced, String::new())))
+    }
+
+    /// Tenant 0 has those events, and at second 10 partition 0 goes back to seq `above`.
+    fn judged(above: u64, events: &[Event]) -> Result<Ledger, String> {
+        let mut ledger = Ledger::new(2, true);
+        let (since, until) = (secs(0), secs(10));
+        for (is_of_dealings, above) in [(false, above), (true, 0)] {
+            ledger.losses.push(Loss {
+                partition: 0,
+                is_of_dealings,
+                above,
+                since,
+                until,
+                revives: true,
+            });
+        }
+        events.iter().try_for_each(|it| ledger.enter(0, it)).map(|()| ledger)
+    }
+
+    #[test]
+    fn a_recovery_excuses_only_its_own_later_commits_and_groups_that_moved() {
+        let is_excused = |above, from, to| {
+            let lost = [at(1, from, sent()), at(2, from, has_it()), at(11, to, Kind::Read(vec![]))];
+            judged(above, &lost).is_ok()
+        };
+        assert!(is_excused(4, 0, 0) && is_excused(5, 1, 0) && is_excused(5, 0, 1));
+        assert!(!is_excused(5, 0, 0) && !is_excused(0, 1, 1) && !is_excused(0, 1, 2));
+    }
+
+    #[test]
+    fn a_recovery_excuses_no_letter_between_bystanders() {
+        for (home, is_excused) in [(0, true), (1, false)] {
+            let ledger = judged(5, &[at(1, home, sent()), at(2, home, has_it())]).unwrap();
+            let keys = [ledger.keys(0), ledger.keys(1)];
+            assert_eq!(ledger.letter_missing_from(&keys, &keys).is_none(), is_excused);
+        }
+    }
+
+    #[test]
+    fn only_a_retry_in_a_revived_partition_may_apply_after_its_refusal() {
+        let retried = |home| [at(1, home, sent()), at(2, home, refused()), at(11, home, has_it())];
+        assert!(judged(0, &retried(0)).is_ok());
+        assert!(judged(0, &retried(1)).is_err());
+        assert!(judged(0, &retried(0)[1..]).is_err());
     }
 }

@@ -228,8 +228,31 @@ impl Storm {
     }
 
     /// Notes a loss that a command which has just ended has told of.
-    pub fn give_up(&mut self, partition: Option<u32>, above: u64, since: Duration, revives: bool) {
-        let loss = Loss { partition, above, since, until: now(), revives };
+    pub fn give_up(&mut self, partition: u32, above: u64, since: Duration, revives: bool) {
+        self.note_loss(Loss {
+            partition,
+            is_of_dealings: false,
+            above,
+            since,
+            until: now(),
+            revives,
+        });
+    }
+
+    /// Notes that other partitions may have let go of ranges and letters that `partition` has lost.
+    pub fn give_up_dealings(&mut self, partition: u32) {
+        let (since, until) = (Duration::ZERO, now());
+        self.note_loss(Loss {
+            partition,
+            is_of_dealings: true,
+            above: 0,
+            since,
+            until,
+            revives: true,
+        });
+    }
+
+    fn note_loss(&mut self, loss: Loss) {
         tell!("{loss:?}");
         self.ledger.losses.push(loss);
     }

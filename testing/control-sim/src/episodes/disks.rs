@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::care::kept_seq;
 use crate::storm::Storm;
 use crate::story::{chance, pick, secs, some_time};
 use crate::tenants::Orders;
@@ -48,11 +49,11 @@ impl Storm {
         } else {
             self.judge();
             machines.iter().for_each(|it| self.fleet.node(*it).may_exit = true);
-            if let Some(seq) = self.force_recover(partition, "", machines[0]) {
+            if let Some(seq) = kept_seq(&self.force_recover(partition, "", machines[0])) {
                 self.reconcile();
-                self.give_up(Some(partition), seq, Duration::ZERO, false);
+                self.give_up(partition, seq, Duration::ZERO, false);
                 // Other partitions have let go of what those disks lack.
-                self.give_up(None, 0, Duration::ZERO, true);
+                self.give_up_dealings(partition);
                 self.may_fork.push(partition);
             }
         }

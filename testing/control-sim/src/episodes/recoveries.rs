@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shardroot_world::stage::Machine;
 
+use crate::care::kept_seq;
 use crate::commands::Job;
 use crate::fleet::{CLIENTS, DESK, addrs};
 use crate::storm::{CATALOGUE, Kind, Storm};
@@ -41,10 +42,11 @@ impl Storm {
         let off = if off.is_empty() { String::new() } else { format!("--off {}", addrs(off)) };
         let is_one_copy = chance(0.3);
         let flags = format!("{off} {}", if is_one_copy { "--one-copy" } else { "" });
-        if let Some(seq) =
-            self.force_recover(partition, &flags, survivor).filter(|_| partition != CATALOGUE)
-        {
-            self.give_up(Some(partition), if revives { 0 } else { seq }, Duration::ZERO, revives);
+        let told = self.force_recover(partition, &flags, survivor);
+        if !told.is_empty() && partition != CATALOGUE {
+            // Another history's `seq`s say nothing of this one's.
+            let seq = if revives { 0 } else { kept_seq(&told).expect("it has told") };
+            self.give_up(partition, seq, Duration::ZERO, revives);
             if !is_one_copy && !revives && chance(0.5) {
                 self.stay_on_one_copy(partition, survivor, &off);
             }
@@ -149,7 +151,8 @@ impl Storm {
         self.pass(secs(3) + some_time(20.0));
         let off = [&ghosts, &others[second.len()..]].concat();
         self.recover((partition, second[0]), &off, true);
-        self.give_up(None, 0, Duration::ZERO, true);
+        self.give_up(partition, 0, Duration::ZERO, true);
+        self.give_up_dealings(partition);
         self.may_fork.push(partition);
         self.moments.clear();
         self.refill(partition, &[&[first], &others[second.len()..]].concat());

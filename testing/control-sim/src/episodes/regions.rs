@@ -91,7 +91,7 @@ impl Storm {
         for line in lines.iter().filter(|line| line["how"] == "forced") {
             let partition = line["partition"].as_u64().expect("a number");
             let kept = line["seq"].as_u64().unwrap_or(0);
-            self.give_up(Some(partition as u32), kept, Duration::ZERO, false);
+            self.give_up(partition as u32, kept, Duration::ZERO, false);
             let mut heirs = self.roster[&(partition as u32)].clone();
             heirs.retain(|it| !home.contains(it));
             self.seat(partition as u32, heirs);

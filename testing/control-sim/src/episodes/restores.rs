@@ -92,9 +92,9 @@ impl Storm {
             self.split(others, new.clone());
         }
         let accepted = self.create_again(partition, &new, &old);
-        self.note_losses([(partition, seq)].into(), self.backed_up, &accepted);
+        self.note_losses(&[partition], [(partition, seq)].into(), self.backed_up, &accepted);
         if from_any_backup {
-            self.give_up(Some(partition), 0, Duration::ZERO, true);
+            self.give_up(partition, 0, Duration::ZERO, true);
             self.moments.clear();
         }
         if is_apart {
@@ -131,7 +131,7 @@ impl Storm {
         DESK.set_clock(skew, 0);
         self.create_again(partition, &second, &old);
         DESK.set_clock(-skew, 0);
-        self.give_up(Some(partition), 0, Duration::ZERO, true);
+        self.give_up(partition, 0, Duration::ZERO, true);
         self.pass(secs(5) + some_time(10.0));
 
         self.order(Orders::Rest);
@@ -146,7 +146,7 @@ impl Storm {
         let kept = if runs(&first) { first } else { second };
         self.seat(partition, kept.clone());
         self.force_recover(partition, &format!("--keep {}", addr(kept[0])), kept[0]);
-        self.give_up(Some(partition), 0, Duration::ZERO, true);
+        self.give_up(partition, 0, Duration::ZERO, true);
         self.may_fork.push(partition);
         self.moments.clear();
     }
@@ -215,11 +215,9 @@ impl Storm {
         let since = moment.as_ref().map_or(self.backed_up, |it| it.at.saturating_sub(secs(2)));
         if moment.is_some() && self.ledger.losses.iter().any(|it| it.until > since) {
             // It has gone back to an earlier epoch, whose `seq`s say nothing of later ones.
-            std::mem::take(&mut seqs)
-                .into_keys()
-                .for_each(|it| self.give_up(Some(it), 0, since, true));
+            std::mem::take(&mut seqs).into_keys().for_each(|it| self.give_up(it, 0, since, true));
         }
-        self.note_losses(seqs, since, &done.accepted);
+        self.note_losses(&self.partitions(), seqs, since, &done.accepted);
         self.configure();
         // Nothing need tell the old machines of the new, so they may serve. But they must change nothing here.
         if chance(0.4) {
@@ -231,13 +229,18 @@ impl Storm {
         }
     }
 
-    /// Notes that partitions have gone back to those `seq`s, after commands that told of `others` losses.
-    fn note_losses(&mut self, seqs: BTreeMap<u32, u64>, since: Duration, others: &[String]) {
-        seqs.into_iter()
-            .for_each(|(partition, seq)| self.give_up(Some(partition), seq, since, false));
+    /// Notes that `partitions` have gone back to those `seq`s, after commands that told of `others` losses.
+    fn note_losses(
+        &mut self,
+        partitions: &[u32],
+        seqs: BTreeMap<u32, u64>,
+        since: Duration,
+        others: &[String],
+    ) {
+        seqs.into_iter().for_each(|(partition, seq)| self.give_up(partition, seq, since, false));
         if !others.is_empty() {
             self.reconcile();
-            self.give_up(None, 0, Duration::ZERO, true);
+            partitions.iter().for_each(|it| self.give_up_dealings(*it));
         }
         self.backed_up = self.backed_up.min(since);
     }
