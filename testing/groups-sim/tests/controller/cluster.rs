@@ -50,6 +50,8 @@ pub struct Machine {
     pub seat: Option<(u32, u64)>,
     /// Since when.
     pub down: Option<Duration>,
+    /// It answers, but has fallen behind on a disk that fails.
+    pub has_a_bad_disk: bool,
     /// The last time that it had been down for long enough.
     pub overdue: Option<Duration>,
 }
@@ -58,6 +60,7 @@ impl Truth {
     pub fn is_sound(&self, (node, ready): &(Node, Duration)) -> bool {
         let machine = &self.machines[&node.addr];
         machine.down.is_none()
+            && !machine.has_a_bad_disk
             && machine.seat.is_some_and(|it| it.1 == node.id)
             && *ready <= self.now
     }
@@ -175,7 +178,9 @@ impl Machines for Cluster {
 
     async fn probe(&self, addr: &str) -> Option<Probed> {
         let truth = self.truth.borrow();
-        let Machine { seat, down: None, .. } = truth.machines[addr] else { return None };
+        let Machine { seat, down: None, has_a_bad_disk, .. } = truth.machines[addr] else {
+            return None;
+        };
         let member = |it: &(Node, Duration)| {
             let (node, is_healthy) = (it.0.clone(), truth.is_sound(it));
             Member { node, votes: is_healthy, is_leaving: false, is_healthy }
@@ -185,7 +190,7 @@ impl Machines for Cluster {
         let progress = [seat.map_or(0, |_| truth.now.as_secs()), 0];
         (self.blind_to.as_deref() != Some(addr)).then_some(Probed {
             seat,
-            has_a_bad_disk: false,
+            has_a_bad_disk,
             is_old: false,
             disk_bytes: 1,
             progress,

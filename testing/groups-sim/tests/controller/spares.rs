@@ -174,3 +174,18 @@ fn spares_replace_dead_nodes_and_no_others() {
     let tally: BTreeSet<_> = seeds.into_par_iter().flat_map(run).collect();
     assert_eq!(tally, ["braked", "replaced", "rivalled", "spare replaced", "two at once"].into());
 }
+
+#[test]
+fn a_spare_replaces_a_node_that_has_been_behind_on_a_bad_disk_for_ten_minutes() {
+    let mut storm = Storm::new(0);
+    let truth = storm.cluster.truth.clone();
+    truth.borrow_mut().unlucky = u32::MAX;
+    truth.borrow_mut().machines.get_mut("m4").unwrap().has_a_bad_disk = true;
+    while truth.borrow().partitions[1].iter().any(|it| it.0.addr == "m4") {
+        let now = storm.cluster.now();
+        assert!(now < PATIENCE + NOTICED, "it is still a member");
+        truth.borrow_mut().machines.get_mut("m4").unwrap().overdue =
+            (now >= PATIENCE).then_some(now);
+        storm.pass();
+    }
+}

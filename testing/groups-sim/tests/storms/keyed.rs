@@ -195,7 +195,7 @@ fn explore(hasty: bool) -> Result<[usize; 2], String> {
 fn no_order_of_two_gateways_applies_twice_or_tells_a_wrong_verdict() {
     let [conflicts, saved] = explore(false).unwrap();
     println!("{conflicts} orders end in a conflict, and {saved} are saved");
-    assert!(conflicts > 0 && saved > 0);
+    assert!(conflicts > 0 && saved > 0 && conflicts + saved >= 416, "the search has shrunk");
 }
 
 #[test]
