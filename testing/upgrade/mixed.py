@@ -55,7 +55,8 @@ def run(binary: str, *args: object, stdin: str = "") -> list[Json]:
 
 
 class Node:
-    def __init__(self, zone: int) -> None:
+    def __init__(self, zone: int, history_s: int | None = None) -> None:
+        self.flags = ("--history", f"{history_s}s") if history_s else ()
         self.addr, self.metrics = free_addrs(2)
         self.zone, self.binary = f"z{zone}", OLD
         self.dir, self.log = (TMP / f"{self.addr.split(':')[1]}{end}" for end in ("", ".log"))
@@ -64,7 +65,7 @@ class Node:
     def start(self, binary: str | None = None) -> None:
         self.binary = binary or self.binary
         argv = (self.binary, "serve", "--cluster", "pool", "--dir", self.dir, "--memory", "32MiB")
-        argv += ("--listen", self.addr, "--metrics", self.metrics)
+        argv += ("--listen", self.addr, "--metrics", self.metrics, *self.flags)
         argv += ("--backup-to", BACKUPS, "--backup-every", "3s")
         with self.log.open("ab") as log:
             self.child = rig.cleanup.start(argv, stdout=log, stderr=log)
@@ -85,10 +86,12 @@ class Node:
 class Mixed:
     """Two partitions of three nodes and a catalogue, which the old release has created."""
 
-    def __init__(self, has_lone: bool) -> None:
+    def __init__(self, has_lone: bool, history_s: int | None = None) -> None:
         BACKUPS.mkdir()
-        self.has_risen = False
-        self.catalogue, *self.partitions = ([Node(zone) for zone in range(3)] for _ in range(3))
+        self.has_risen, self.history_s = False, history_s
+        self.catalogue, *self.partitions = (
+            [Node(zone, history_s) for zone in range(3)] for _ in range(3)
+        )
         self.at = ("--addr", ",".join(it.addr for crew in self.partitions for it in crew))
         run(OLD, "cluster", "init", self.topology(), "--groups")
         run(OLD, "cluster", "auto", *self.at, "--balance", "off", "--linger", "0s")

@@ -212,7 +212,7 @@ class Traffic:
             expect(first["seq"] == later.get("seq"), f"the receipt {first} has become {later}")
         applied = self.check_data()
         feeds = {f"the feed of {binary}": events for binary, events in self.feeds.items()}
-        for binary in (OLD, NEW):
+        for binary in () if self.pool.history_s else (OLD, NEW):
             feeds[f"an old cursor in {binary}"] = self.follow(binary, "--from", self.first_cursor)
         for what, events in feeds.items():
 
