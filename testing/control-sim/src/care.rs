@@ -131,6 +131,19 @@ impl Storm {
         if let Some(node) = asking {
             self.command(&format!("cluster confirm {node} --timeout 10s --addr ALL"));
         }
+        self.vouch_for_the_replaced(status);
+    }
+
+    /// The catalogue keeps a replaced node until an earlier one is known never to return with its log.
+    fn vouch_for_the_replaced(&mut self, status: &Status) {
+        let asking = status.problems().find(|it| it.1.contains("stays a member while"));
+        let Some(line) = asking.and_then(|it| it.1.split('`').nth(1)) else { return };
+        let off = word_after(line, "--off ").expect("it names them");
+        for machine in off.split(',').filter_map(machine_at) {
+            demand!(!self.members().contains(&machine), "a member is to stay off: {line}");
+            self.fleet.wipe(machine);
+        }
+        self.command(&format!("{line} --timeout 10s --addr ALL"));
     }
 
     pub fn mend(&mut self, status: &Status) {
