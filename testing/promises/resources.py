@@ -297,7 +297,8 @@ def budgets(scenario: Scenario) -> None:
     """Writes several times the memory budget to 4,096 shards, with 256 descriptors.
 
     The load waits for its answers. At a fixed rate its client would shed commits on a slow machine,
-    and those errors cannot be told from the node's.
+    and those errors cannot be told from the node's. So a last load, whose rate is fixed, counts
+    only for its answers and the node's memory.
     """
     rig, node = scenario.rig, scenario.new_node()
     rig.nodes.append(node)
@@ -308,6 +309,10 @@ def budgets(scenario: Scenario) -> None:
         result = rig.run("bench", *rig.target(), "--workload", "even", "--peak", *load)[-1]
         counts = {field: result[field] for field in ("commits", "wrong", "errors")}
         rig.fact("Budgets: right answers with 256 descriptors", **counts)
+    paced = ["--rate", 5000, "--duration", "30s"]
+    result = rig.run("bench", *rig.target(), "--workload", "even", *paced)[-1]
+    counts = {field: result[field] for field in ("commits", "wrong")}
+    rig.fact("Budgets: right answers at a fixed rate", **counts)
     peak = node.peak_memory()
     rig.fact("Budgets: memory", peak=peak, budget=56 * MIB, stored=node.bytes_in(*DATA))
 

@@ -260,6 +260,9 @@ RULES = {
         lambda f: f["peak"] <= f["budget"] + 128 * MIB < f["stored"],
         [{"peak": 200 * MIB}, {"stored": 100 * MIB}],
     ),
+    "Budgets: right answers at a fixed rate": Rule(
+        lambda f: f["commits"] and not f["wrong"], [{"wrong": 1}, {"commits": 0}]
+    ),
     "Budgets: right answers with 256 descriptors": Rule(
         lambda f: f["commits"] and not f["wrong"] and not f["errors"],
         [{"wrong": 1}, {"errors": 1}, {"commits": 0}],

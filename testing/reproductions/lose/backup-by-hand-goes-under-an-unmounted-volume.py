@@ -41,16 +41,15 @@ listed.mkdir()
 linked, bound = TMP / "linked", mount("bound", "--rbind", TMP / "bound")
 linked.mkdir()
 (TMP / "link").symlink_to(linked)
-named = (f"{listed}/", TMP / "link", bound)
-(TMP / "fstab").write_text("".join(f"LABEL=absent {it} ext4 nofail 0 2\n" for it in named))
 # The others are all on the store's file system, which is reason enough for a refusal.
 (apart := volume("apart", "ext4", "100M") / "point").mkdir()
+named = (f"{listed}/", TMP / "link", bound, apart)
+(TMP / "fstab").write_text("".join(f"LABEL=absent {it} ext4 nofail 0 2\n" for it in named))
 points = (by_hand, listed, linked, bound, apart)
 markers = [point / "NOT_MOUNTED" for point in points]
 system("mount", "--bind", TMP / "fstab", "/etc/fstab")
 
 places = [point / name for point in points for name in ("p0", "another/p0", "")]
-places.remove(apart)  # Nothing tells that from a folder that is meant.
 exits = [call("backup", "--dir", store, "--to", place).returncode for place in places]
 for marker in markers:
     marker.touch()

@@ -73,6 +73,24 @@ fn followers_wait_longer_for_a_leader_that_has_been_late_and_then_forget() {
     assert!(!outlasts_pause(&mut cluster, 300));
 }
 
+/// It may give way between them, but its followers depose it in none, and it does not win again.
+#[test]
+fn close_pauses_cost_at_most_a_handover() {
+    let (mut cluster, [leader, ..]) = loaded(0);
+    let before = cluster.counts["elections"];
+    for millis in [200, 400, 450] {
+        let elections = cluster.counts["elections"];
+        cluster.pause(leader);
+        cluster.run_for(ms(millis));
+        assert_eq!(cluster.counts["elections"], elections, "in the pause of {millis} ms");
+        cluster.resume(leader);
+        cluster.run_for(ms(500));
+    }
+    cluster.run_for(ms(10_000));
+    let has_given_way = cluster.leader().expect("one leads") != leader;
+    assert_eq!(cluster.counts["elections"], before + u64::from(has_given_way));
+}
+
 #[test]
 fn a_pause_of_all_three_brings_no_election() {
     for seed in 0..40 {
