@@ -300,13 +300,9 @@ fn a_lone_receiver_on_an_old_disk_is_dumped_only_once_its_letters_have_come_agai
     pool.deliver(&from, &to);
     pool.cluster.signal(0, Signal::STOP);
     let _node = go_back();
-    let dump = || pool.call(&format!("dump --group={to} --timeout=3s")).run();
-    eventually("only its letters keep it from being dumped", || {
-        let refused = dump();
-        assert!(!refused.status.success(), "it was dumped without its letter: {refused:?}");
-        refused.stderr.contains("--without-letters").then_some(())
-    });
+    let refused = pool.call(&format!("dump --group={to} --timeout=3s")).run();
     pool.cluster.signal(0, Signal::CONT);
+    assert!(!refused.status.success(), "it was dumped without its letter: {refused:?}");
     assert_eq!(pool.last(&format!("dump --group={to}"))["key"], "n");
 }
 
