@@ -11,6 +11,6 @@ Found by: the tester of timers and holds
 
 **Fix.** The order stage counts the bytes that it adds to commits. Once the unsaved batches have 4 MiB of those, it begins no other. That covers timers, plain deletes and range deletes (lead 1920) alike. See [room before bytes](../storage/room.md).
 
-**Test.** `small_deletes_of_held_groups_keep_it_there_whatever_they_preserve_or_pass` in `crates/cli/tests/cli/memory.rs`. The script now peaks at 148 MiB of 160.
+**Test.** `no_batch_begins_while_unsaved_ones_have_much_that_no_caller_sent` in `pipeline/state.rs`. The script now peaks at 136 and 148 MiB of 160. The same deletes on one copy, in `crates/cli/tests/cli/memory.rs`, kept the bound before too.
 
 **Cost.** Behind a batch that preserves over 4 MiB, the next is not begun until that is saved.

@@ -102,7 +102,7 @@ async fn each_kind_of_request_at_its_limit_keeps_a_node_within_its_bound() {
     let reads: [(&str, Vec<Read>); 4] = [
         ("the largest answers", (0..8).map(large).map(get).collect()),
         ("the largest pages", (1..=2).map(whole).collect()),
-        ("the most gets", (0..TINY).map(|n| get((0, n.to_string()))).collect()),
+        ("the most gets", (0..TINY).map(|n| get((15, n.to_string()))).collect()),
         ("the most scans", (0..TINY).map(|_| Read::Scan(Scan::all(0).limit(1))).collect()),
     ];
     for (what, reads) in &reads {
@@ -149,7 +149,7 @@ async fn each_kind_of_request_at_its_limit_keeps_a_node_within_its_bound() {
     .await;
 }
 
-/// Bugs 1825 and 1932.
+/// Bug 1932, and on one copy the load of 1825.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn small_deletes_of_held_groups_keep_it_there_whatever_they_preserve_or_pass() {
     let dir = tempdir().unwrap();

@@ -465,3 +465,27 @@ impl State {
             || (has_commits && !is_held && self.batching.is_due(self.queue.len(), under_way, now))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::Overview;
+
+    /// Bug 1825.
+    #[test]
+    fn no_batch_begins_while_unsaved_ones_have_much_that_no_caller_sent() {
+        let recent = Recent::new(&Overview::default(), [].into_iter());
+        let mut state = State::new(Role::Alone, 1, 0, Vec::new(), recent, 2);
+        state.warmed = true;
+        let mut order = |index, added| {
+            (state.ordered_index, state.durable_index) = (index, index);
+            state.note_added(index, added);
+            state.can_order(Duration::from_secs(1))
+        };
+        assert!(order(1, batching::MOST_ADDED - 1) && !order(2, 1));
+        assert!(order(2, 0), "a batch that was taken back counts no more");
+        assert!(!order(3, 1));
+        state.saved_index = 1;
+        assert!(state.can_order(Duration::from_secs(1)));
+    }
+}
