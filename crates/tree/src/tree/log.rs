@@ -19,6 +19,10 @@ pub(super) const LARGEST_CHUNK: usize = 32 << 10;
 /// Up to this size the last chunk itself grows, since each new one costs a hundred bytes to keep.
 const SMALL_CHUNK: usize = 2 << 10;
 
+/// A flush may make a range delete of each expiry. So many, as rules leave in every log, take too little
+/// to bring that flush forward.
+const FEW_EXPIRIES: usize = 64;
+
 /// Whole entries. None lies across two chunks.
 #[derive(Clone, Default)]
 pub(super) struct Log {
@@ -31,8 +35,10 @@ pub(super) struct Log {
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
-    /// The `seq` of each range delete, and of each expiry, which a flush may make one of.
+    /// The `seq` of each range delete.
     range_deletes: Vec<Seq>,
+    /// And of each expiry.
+    expiries: Vec<Seq>,
 }
 
 /// Where an operation is: its chunk, its entry's offset in that, and its own among the entry's
@@ -161,8 +167,9 @@ impl Log {
         self.sealed.iter().map(Bytes::len).fold(self.open.len(), usize::max)
     }
 
+    /// About how many a flush of it holds.
     pub fn range_deletes(&self) -> usize {
-        self.range_deletes.len()
+        self.range_deletes.len() + self.expiries.len().saturating_sub(FEW_EXPIRIES)
     }
 
     /// Prefetches where an append of `len` bytes will start.
@@ -202,9 +209,8 @@ impl Log {
         self.last_seq = entry.seq;
         let note = |&op: &LoggedOp<'_>| {
             match op {
-                LoggedOp::DeleteRange { .. } | LoggedOp::Expire { .. } => {
-                    self.range_deletes.push(entry.seq)
-                }
+                LoggedOp::DeleteRange { .. } => self.range_deletes.push(entry.seq),
+                LoggedOp::Expire { .. } => self.expiries.push(entry.seq),
                 LoggedOp::Put { version: Some(_), .. } => self.has_earlier_versions = true,
                 _ => {}
             }
@@ -249,13 +255,13 @@ impl Log {
             }
         }
         let last = log.sealed.last().and_then(|chunk| entry::entries(chunk).last());
-        let range_deletes =
-            self.range_deletes.iter().copied().filter(|it| seqs.contains(it)).collect();
+        let [range_deletes, expiries] = [&self.range_deletes, &self.expiries]
+            .map(|all| all.iter().copied().filter(|it| seqs.contains(it)).collect());
         let numbers =
             Some(self.numbers).filter(|it| it.last_seq >= *seqs.start()).unwrap_or_default();
         let (last_seq, has_earlier_versions) =
             (last.map_or(0, |entry| entry.seq), self.has_earlier_versions);
-        Log { last_seq, numbers, has_earlier_versions, range_deletes, ..log }
+        Log { last_seq, numbers, has_earlier_versions, range_deletes, expiries, ..log }
     }
 
     fn push(&mut self, chunk: Bytes) {
@@ -272,6 +278,7 @@ impl Log {
         self.open = later.open;
         self.sealed_bytes += later.sealed_bytes;
         self.range_deletes.extend(later.range_deletes);
+        self.expiries.extend(later.expiries);
         self.last_seq = self.last_seq.max(later.last_seq);
         self.numbers.extend(later.numbers);
         self.has_earlier_versions |= later.has_earlier_versions;

@@ -163,7 +163,7 @@ impl Memtable {
 
     pub fn recharge(&mut self, forest: &Forest, shard: ShardId) {
         let index = self.index().map_or(0, Index::memory);
-        let indexed = self.index().map_or(0, |it| it.deletes.memory() + it.floors.memory());
+        let indexed = self.index().map_or(0, |index| index.deletes.memory());
         let reserved = (self.log.range_deletes() * RANGE_DELETE_BYTES).saturating_sub(indexed);
         let numbers = self.numbers.as_ref().map_or(0, |numbers| numbers.memory());
         self.charge.set(forest, shard, (self.log.memory() + index + numbers + reserved) as u64);
