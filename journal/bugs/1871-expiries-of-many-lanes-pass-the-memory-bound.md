@@ -11,7 +11,7 @@ It can last. Once, by hand, two million lanes were first filled with one message
 
 **Cause.** Each lane's `expire` left a floor of its own, which stayed in memory and in every manifest until its whole shard was merged. Nothing counted those, and nothing merged a shard whose floors hid nothing.
 
-**Fix.** Beyond four floors in a shard, a flush writes an expiry with no `*` as a range delete. In a log it weighs as one does. Floors that no range can stand for are counted, and once they would take a quarter of `--memory`, each shard that gains more than its share is merged whole. Roots and formats are unchanged. Commits do not wait for those merges, beyond what they do for any that are late.
+**Fix.** Beyond four floors in a shard, a flush writes an expiry with no `*` as a range delete. In a log, each beyond the first 64 weighs as one does. Floors that no range can stand for are counted, and once they would take a quarter of `--memory`, each shard that gains more than its share is merged whole. Roots and formats are unchanged. Commits do not wait for those merges, beyond what they do for any that are late.
 
 **Test.** `crates/store/tests/maintenance/floors.rs`. The script now peaks at 117 MiB of 256. With only the range deletes it peaked at 289, since a flush's ranges took ten times the log that they came from.
 

@@ -321,3 +321,4 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1984 | [a planned switch](../bugs/1984-far-client-is-held-to-one-window.md) | A switch at 25,000 commits/s failed requests of four clients. One cause is fixed, which alone does not explain that run |
 | 2002 | the control simulation | 2 of 30 seeds with forced recoveries failed, since a commit that was lost "has a second receipt" and was seen after the loss. Both were above the loss. By reading, a read saw the retry before its receipt came, which the ledger takes for the first save. It happens without the fixes of leases and recoveries too |
 | 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |
+| 2007 | the fix of 1871 | While every expiry weighed as a range delete (`7ff1694d`), two simulations failed: `nor_two_bad_moments` had a second election, and the repair in `a_disk_may_be_lost_during_a_repair` did not begin within 1 s at seed 5. That change only moves flushes. They pass now that a log's first 64 expiries weigh as before, but neither failure was traced |
