@@ -28,4 +28,24 @@ In a profile of those, the read threads had a tenth of the cores, and the first 
 
 **What stands in the way.** A node catches up at only 45,000 to 69,000 commits/s on four cores, even while the others rest, so slower cores have no slack at 25,000. A cure needs cheaper cold counters.
 
-**Test.** `stuck/large-node-stays-behind-after-a-crash`. It needs the forged store, so CI skips it.
+**A small form shows it without the forged store:** one core, 6,000 commits/s, and the logs of 600,000 commits. There the time goes to loading those logs, and not to cold tables. These are the first four seconds of a release build, by thread:
+
+| Thread | Share of the node's CPU |
+|---|---|
+| Loading logs for commits | 37% |
+| Reads that load or order a log, which do not rest | 18% |
+| The warm-up | 16% |
+| The read threads, the commits' own, the checkpoint and the network | 10, 7, 7 and 5% |
+
+No function has over 9%. **With no reads at all it still takes four seconds, against five,** so no rule for reads can cure it. With reads, commits failed too.
+
+**Resting those slow reads failed.** Each of their threads kept its permit for its CPU time, times seven, times their number. With 300,000 commits in the logs and a debug build, in three pairs of runs:
+
+| | Seconds with a commit p99 over 200 ms | Commits saved, of 90,000 |
+|---|---|---|
+| As it is | 4, 5, 5 | 77,800, 78,900, 77,000 |
+| They rest | 6, 5, 6 | 89,800, 77,300, 90,000 |
+
+Fewer commits failed in two runs, but it caught up no sooner, and the script still failed. So it was not kept. A cure needs a commit to find its keys without its shard's whole log being indexed first.
+
+**Test.** `stuck/node-stays-behind-after-a-crash`, which is expected to fail. `stuck/large-node-stays-behind-after-a-crash` needs the forged store, so CI skips it.

@@ -1213,6 +1213,7 @@ so a bug that touches two areas stands under only one.
 - [2000](2000-a-test-races-the-end-of-its-connection.md) A test raced the end of its connection
 
 ## The store and its disk (136)
+## The store and its disk (135)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1350,3 +1351,4 @@ so a bug that touches two areas stands under only one.
 - [1944](1944-one-long-store-id-crashes-a-node.md) A read with a store id of 6 MiB crashed a node
 - [1955](1955-repeat-with-a-later-timed-delete-is-another-commit.md) The fix of 1900 misses a commit whose timed put is followed only by deletes with `after`
 - [1981](1981-commit-writes-the-file-clock.md) Once any timer was set, a commit also rewrites the file `clock`
+- [1999](1999-wide-commits-hold-up-polite-tenants.md) A flood of very large commits raises polite tenants' p99 to 60 to 125 ms

@@ -20,4 +20,4 @@ lines = [json.loads(line) for line in done.stdout.splitlines()]
 start = max(at for at, line in enumerate(lines) if line.get("second") == 0)
 # The kill comes in the second second.
 waits = [round(it["p99_ms"]) for it in lines[start + 3 : start + 12] if it["commits"] > 0]
-verdict(any(it < 1000 for it in waits), f"commits' p99 in each second since, in ms: {waits}")
+verdict(max(waits[-3:], default=1000) < 1000, f"commits' p99 in each second since, in ms: {waits}")
