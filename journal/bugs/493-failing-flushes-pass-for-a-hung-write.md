@@ -21,7 +21,7 @@ and commits go on once either node is mended.
 There the last entries are on the new leader alone. If the old one had synced them they were confirmed, and a read must show them. If not, they have one copy, and no read may. Only the two failed nodes can settle that.
 With a catalogue the reads would also end with the lease, since a list needs a saved entry of its leader's term.
 
-**Third fix.** A spare now replaces a node that has been behind on a failing disk for ten minutes, so the second fault must come within that time. `stuck/no-spare-for-failing-flushes-or-the-catalogue` tests it.
+**Third fix.** A spare now replaces a node that has been behind on a failing disk for ten minutes, so the second fault must come within that time. `stuck/no-spare-for-failing-flushes-or-the-catalogue` tests it by hand, and `a_spare_replaces_a_node_that_has_been_behind_on_a_bad_disk_for_ten_minutes` in CI.
 
 **Test.** `it_keeps_its_vote_so_the_later_loss_of_another_node_lasts_only_until_either_is_mended` and `but_it_gives_that_up_so_that_another_node_can_be_replaced`.
 `a_follower_whose_flushes_fail_falls_behind_and_catches_up_once_they_work` asserted the demotion, and now asserts that it is not healthy. `once_it_has_lost_its_vote_it_says_why_it_cannot_stand_in_for_another` cuts it off to have it demoted.

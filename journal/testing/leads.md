@@ -310,7 +310,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1924 | the regions' fixes | `cluster restore --dry-run` with no topology prints the saved zones, and the real run takes the nodes' own. It promises to call no node, so it cannot know, and now says so. |
 | 1925 | the regions' fixes | At a load of 100, a storm had 14 reads that showed a key up to 0.7 s late, in a group that had just moved three times. |
 | 1889 | CI | At a load of 100, `lose/abandoned-recovery-keeps-the-backups` met a second fork after its take-over. It held in five more runs |
-| 1897 | the control simulation | `control-sim`'s operator never gives `cluster replace --off` for a second replacement in the catalogue, so some seeds of its forced recoveries fail, on 0.6.0 too |
 | 1935 | the last fixes | `compact --group --timeout 10s` took 66 and 68 s in two storms, and exited 0. In one it asked no node to compact for 66 s, though the blackout lasted 9. By reading, the call `Release` has no limit at the client, and its node waits up to three periods of the backups and 15 s for the receivers to be secured. That was not reproduced |
 | 1957 | [many machines](../clients/crowds-on-many-machines.md#what-stands-in-the-way) | With no injected fault, leaders on crowded virtual machines gave way 409 times in 330 s. In 17 of those the host had withheld under a fifth |
 | 1958 | the same | After a zone is killed, each light client sends about 500 packets. Commits on a starved machine then waited 6 s |
@@ -319,6 +318,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
 | 1986 | [light partitions](../replication/light-partitions.md#a-wrong-guess-the-bar-needs-no-limit) | `sick_nodes.py --rate 1000` failed `death` and `starvation` on its reads' p99, on shared cores. In a second pair of runs this release passed both and 0.6.0 failed both. With no fault that p99 went from 1.1 to 10 ms between seconds, where the script allows a factor of two. It needs quiet cores |
 | 1984 | [a planned switch](../bugs/1984-far-client-is-held-to-one-window.md) | A switch at 25,000 commits/s failed requests of four clients. One cause is fixed, which alone does not explain that run |
-| 2002 | the control simulation | 2 of 30 seeds with forced recoveries failed, since a commit that was lost "has a second receipt" and was seen after the loss. Both were above the loss. By reading, a read saw the retry before its receipt came, which the ledger takes for the first save. It happens without the fixes of leases and recoveries too |
+| 2006 | `testing/upgrade storm` | Once, a paused node of 0.6.0 was gone when the storm woke it, with no line in its log or the kernel's. Its exit status was not kept. The shell that had started the run ended in that second, so a signal from outside is likely. It is not traced |
 | 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |
 | 2007 | the fix of 1871 | While every expiry weighed as a range delete (`7ff1694d`), two simulations failed: `nor_two_bad_moments` had a second election, and the repair in `a_disk_may_be_lost_during_a_repair` did not begin within 1 s at seed 5. That change only moves flushes. They pass now that a log's first 64 expiries weigh as before, but neither failure was traced |

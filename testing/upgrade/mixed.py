@@ -120,9 +120,9 @@ class Mixed:
 
     def await_health(self) -> None:
         is_healthy = within(PATIENCE_S, lambda: self.status().get("healthy"), 0.2)
-        expect(is_healthy, f"the cluster stays ill: {self.status().get('problems')}")
-        gone = [it.addr for it in self.nodes if it.child.poll() is not None]
+        gone = {it.addr: it.child.returncode for it in self.nodes if it.child.poll() is not None}
         expect(not gone, f"{gone} have exited")
+        expect(is_healthy, f"the cluster stays ill: {self.status().get('problems')}")
 
     def levels(self) -> set[int | None]:
         status = self.status()

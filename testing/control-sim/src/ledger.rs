@@ -186,7 +186,7 @@ impl Ledger {
         (account.last_read, account.last_read_at) = (items.to_vec(), event.began);
         account.facts.iter_mut().try_for_each(|(number, fact)| {
             let judged = match present.get(number) {
-                Some(&version) => fact.is_there(None, version, event, losses),
+                Some(&version) => fact.is_read(version, event, losses),
                 None => fact.is_absent(event, losses),
             };
             judged.map_err(|why| format!("commit {number} {why}"))
@@ -303,6 +303,15 @@ impl Fact {
         }
     }
 
+    fn is_read(&mut self, version: u64, event: &Event, losses: &[Loss]) -> Result<(), String> {
+        // A retry with no answer may have saved a lost commit anew.
+        let is_anew = self.saved.is_some_and(|it| it.1 != version && it.2 < self.last_sent);
+        if is_anew && self.is_absent(event, losses).is_ok() {
+            (self.saved, self.lost_at) = (None, None);
+        }
+        self.is_there(None, version, event, losses)
+    }
+
     fn is_there(
         &mut self,
         at: Option<u32>,
@@ -395,6 +404,15 @@ mod tests {
         };
         assert!(is_excused(4, 0, 0) && is_excused(5, 1, 0) && is_excused(5, 0, 1));
         assert!(!is_excused(5, 0, 0) && !is_excused(0, 1, 1) && !is_excused(0, 1, 2));
+    }
+
+    #[test]
+    fn a_lost_commit_that_a_retry_has_saved_anew_must_stay() {
+        let anew = Kind::Read(vec![Item { key: own_key(1).into(), value: "1".into(), version: 9 }]);
+        let events = [at(1, 0, sent()), at(2, 0, has_it()), at(11, 0, sent()), at(12, 0, anew)];
+        let mut ledger = judged(4, &events).unwrap();
+        assert_eq!(ledger.accounts[0].facts[&1].saved.unwrap().1, 9);
+        assert!(ledger.enter(0, &at(13, 0, Kind::Read(vec![]))).is_err());
     }
 
     #[test]

@@ -90,7 +90,7 @@ impl Storm {
         demand!(lines.len() == self.partitions().len(), "it printed {lines:?}");
         for line in lines.iter().filter(|line| line["how"] == "forced") {
             let partition = line["partition"].as_u64().expect("a number");
-            let kept = line["seq"].as_u64().unwrap_or(0);
+            let kept = line["seq"].as_u64().unwrap_or_else(|| fail!("it tells no seq: {line}"));
             self.give_up(partition as u32, kept, Duration::ZERO, false);
             let mut heirs = self.roster[&(partition as u32)].clone();
             heirs.retain(|it| !home.contains(it));
