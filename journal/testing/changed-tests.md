@@ -371,7 +371,7 @@ A review listed the tests that had been weakened, or could not fail. Nobody else
 | `control-sim`'s losses | A recovery excuses its own partition's commits above the `seq` that it told of, the commits of groups that moved to or from it, and its groups' letters. A loss that is told with no `seq` fails. After two histories, that partition may still lose any commit of its own | Forged events in `ledger.rs` |
 | Its refusals | Only a retry may apply after its refusal, and only if its own partition was revived | The same |
 | Its ledger and operator | **Two false alarms are gone.** A read may see a lost commit that a retry with no answer has saved anew, which must then stay (2002). The operator gives `cluster replace --off` when `status` asks (1897) | |
-| `testing/upgrade` | Only a saved commit is progress, and no commit or move of the storm may fail. `absent` is new: two releases make a majority, and a copy comes back too far behind for the logs | `absent` failed for want of progress, in a first form that restarted a second node too soon |
+| `testing/upgrade` | Only a saved commit is progress, and no commit or move of the storm may fail. `absent` is new: two releases make a majority, and a copy comes back too far behind for the logs | Writers whose commits all conflict |
 | `testing/gateway` | The feed shows when each door was shut. Each saved condition held, each conflict has a cause, no read fails, and each move ends | Four more forged records, in every run |
 | `testing/kubernetes` | A returning pod is up only once it is settled. A backup must pass `backup check`, and restore | A kubelet that ends the drain early |
 | `testing/production` | It exits 1 on a failed switch or on differing roots | A switch that was made to fail |
@@ -380,7 +380,7 @@ A review listed the tests that had been weakened, or could not fail. Nobody else
 | `wrong/lone-receiver-is-dumped-before-its-sender-has-answered` | New. It meets the guard on letters by a cut link, where the test in `letters.rs` meets it only by timing | A dump with `--without-letters` |
 | `promise/restored-timer-has-the-time-that-it-had` | New. A restored timer has lost only the time in which nodes ran. It had 0.7 s less than before its backup | A timer that was 4 s short |
 | `lose/backup-by-hand-goes-under-an-unmounted-volume` | The mount point on a third disk is back, and is in `fstab` | 0.6.0 |
-| The controller's simulation | A spare replaces a node with a bad disk after ten minutes, and no sooner | A controller that ignores bad disks |
+| The controller's simulation | A spare replaces a node with a bad disk after ten minutes, and no sooner | A probe that never tells of the bad disk |
 | `keyed`, and `close_pauses_cost_at_most_a_handover` | All 416 orders. Three close pauses bring no election but a handover's | Not tried |
 
 A first try met the guard on letters by pausing the sender. That cannot work, since the receiver's revival needs the sender too. Nor does a mere restart arm the guard.
