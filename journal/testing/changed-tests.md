@@ -371,7 +371,7 @@ A review listed the tests that had been weakened, or could not fail. Nobody else
 | `control-sim`'s losses | A recovery excuses its own partition's commits above the `seq` that it told of, the commits of groups that moved to or from it, and its groups' letters. A loss that is told with no `seq` fails. After two histories, that partition may still lose any commit of its own | Forged events in `ledger.rs` |
 | Its refusals | Only a retry may apply after its refusal, and only if its own partition was revived | The same |
 | Its ledger and operator | **Two false alarms are gone.** A read may see a lost commit that a retry with no answer has saved anew, which must then stay (2002). The operator gives `cluster replace --off` when `status` asks (1897) | |
-| `testing/upgrade` | Only a saved commit is progress, and no commit or move of the storm may fail. `absent` is new: two releases make a majority, and a copy comes back too far behind for the logs | Writers whose commits all conflict |
+| `testing/upgrade` | Only a saved commit is progress, and no commit or move of the storm may fail, but for one move from its lone node for each restart of that, which the manual says is cancelled. A first form lacked that exception, and failed 2 runs of 5. The error blames "a recovery", though there was none. `absent` is new: two releases make a majority, and a copy comes back too far behind for the logs | Writers whose commits all conflict |
 | `testing/gateway` | The feed shows when each door was shut. Each saved condition held, each conflict has a cause, no read fails, and each move ends | Four more forged records, in every run |
 | `testing/kubernetes` | A returning pod is up only once it is settled. A backup must pass `backup check`, and restore | A kubelet that ends the drain early |
 | `testing/production` | It exits 1 on a failed switch or on differing roots | A switch that was made to fail |

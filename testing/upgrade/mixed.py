@@ -58,12 +58,12 @@ class Node:
     def __init__(self, zone: int, history_s: int | None = None) -> None:
         self.flags = ("--history", f"{history_s}s") if history_s else ()
         self.addr, self.metrics = free_addrs(2)
-        self.zone, self.binary = f"z{zone}", OLD
+        self.zone, self.binary, self.starts = f"z{zone}", OLD, 0
         self.dir, self.log = (TMP / f"{self.addr.split(':')[1]}{end}" for end in ("", ".log"))
         self.start()
 
     def start(self, binary: str | None = None) -> None:
-        self.binary = binary or self.binary
+        self.binary, self.starts = binary or self.binary, self.starts + 1
         argv = (self.binary, "serve", "--cluster", "pool", "--dir", self.dir, "--memory", "32MiB")
         argv += ("--listen", self.addr, "--metrics", self.metrics, *self.flags)
         argv += ("--backup-to", BACKUPS, "--backup-every", "3s")

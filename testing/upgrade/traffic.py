@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from mixed import NEW, OLD, PATIENCE_S, Mixed, call, expect, run, say
+from mixed import NEW, OLD, PATIENCE_S, Mixed, Node, call, expect, run, say
 
 import rig
 from rig import TMP, Json, lines, within
@@ -131,15 +131,24 @@ class Traffic:
             self.bulk.update(json.loads(client.stdout.readline()).get("error") for _ in batch)
 
     def move(self) -> None:
+        # Each restart of a lone node may cancel one move from it, as the manual says.
+        lone_homes: dict[str, Node | None] = {}
+        cancelled = 0
         for _, binary in zip(self.ticks(1), itertools.cycle((OLD, NEW))):
             to = self.dice.randrange(len(self.pool.partitions))
-            where = ("--group", self.dice.choice(GROUPS), "--to", to)
+            where = ("--group", group := self.dice.choice(GROUPS), "--to", to)
             has_risen = self.pool.has_risen
             done = call(binary, "cluster", "move", *self.flags, *where)
             self.moves += '"tenure"' in done.stdout
             say("moving", *where, done.stdout.strip() or done.stderr.strip())
             self.late_moves += has_risen and '"tenure"' in done.stdout
-            self.failed_moves += [done.stderr] * bool(done.returncode)
+            lone, crew = lone_homes.get(group), self.pool.partitions[to]
+            if not done.returncode:
+                lone_homes[group] = crew[0] if len(crew) == 1 else None
+            elif lone and cancelled < lone.starts - 1 and "was reconciled" in done.stderr:
+                cancelled += 1
+            else:
+                self.failed_moves.append(done.stderr)
 
     def await_progress(self) -> None:
         """Until every group has saved a few more commits."""
