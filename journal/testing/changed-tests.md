@@ -356,7 +356,7 @@ Nobody else has read these yet:
 - The script of bug 1188 no longer dumps again after "this snapshot is gone" (bug 1929).
 The script of 1974 follows the manual's new step 1. `a_snapshot_of_some_lanes_does_not_stand_for_that_of_others` now requires a reset for a cursor of 0.6.0 (bug 1979).
 
-`a_proxys_own_bytes_are_no_sign_of_its_node` lets its first call after the outage fail (bug 2000). Nobody else has read that.
+`a_proxys_own_bytes_are_no_sign_of_its_node` lets its first call after the outage fail (bug 2000). The test's author has read that.
 The expected failure of 1096 now has four callers, since one no longer passes the bound surely. Nobody else has read that.
 - `stuck/a-storm-of-names-and-addresses` has cores of its own and stores on tmpfs, and must pass (bug 1484). Its limits, faults, load and seed are the same.
 Two tests of `groups-sim` follow the index of outboxes (bug 1773): `rounds.rs` gives `next_old_stubs` its seeks, and `mail.rs` lists outboxes by the index, and checks that against their keys. Nobody else has read that.
