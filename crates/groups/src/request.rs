@@ -447,6 +447,32 @@ mod tests {
     }
 
     #[test]
+    fn the_index_uses_up_none_of_a_commits_bytes() {
+        let placed = |level, value: usize| {
+            let letter = |n: u8| shardroot_types::Letter {
+                to: Group::new(vec![n; 64]),
+                ops: Commit::new().put(0, "k", vec![0; 300_000]).ops,
+            };
+            let mut commit = Commit::new().put(0, "k", vec![0; value]);
+            commit.letters = (0..100).map(letter).collect();
+            let (group, seat) = (Group::new(vec![0; 64]), seat(1, 1));
+            let mut translator = Translator { level, ..Translator::default() };
+            translator.commit((&group, Position(5)), Some(&seat), &mut commit).unwrap();
+            commit
+        };
+        let room = limits::COMMIT_BYTES - placed(Some(Level::FIVE), 0).bytes();
+        for level in [Some(Level::FIVE), None] {
+            assert_eq!(
+                [room, room + 1].map(|it| placed(level, it).validate(2).is_ok()),
+                [true, false]
+            );
+        }
+        let mut entries = placed(None, 0);
+        entries.ops = vec![Commit::new().put(1, "~1,w-.", vec![0; 1 << 20]).ops.remove(0); 64];
+        assert!(entries.validate(2).is_err());
+    }
+
+    #[test]
     fn the_longest_names_and_key_fit_in_any_copy_and_no_longer_ones() {
         let check = |name: usize, lane: usize, key: usize| {
             let mut group = Group::new(vec![0; name]);

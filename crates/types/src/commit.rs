@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::moves::{INHERITED, SCOPED};
 use crate::retention::{self, RULES_SHARD, pattern};
-use crate::{Blank, CommitError, Group, Root, Scope, Seq, ShardId, blanks, timers};
+use crate::{Blank, CommitError, Group, Root, Scope, Seq, ShardId, blanks, stored, timers};
 
 /// The largest requests that a store accepts.
 pub mod limits {
@@ -50,7 +50,7 @@ pub mod limits {
 }
 
 /// The most operations in a commit that a node has placed in a copy. A rule becomes three, a letter up to
-/// two, and an idempotency key two.
+/// two beside its entry in the index, and an idempotency key two.
 pub(crate) const PLACED_OPS: usize = 4 * limits::COMMIT_OPS;
 /// Its tenure, its idempotency key, and its hold.
 const ADDED_CONDITIONS: usize = 3;
@@ -477,10 +477,21 @@ impl Commit {
         within("commit", self.conditions.len(), conditions, "conditions")
     }
 
+    /// The count and the bytes of the [entries](stored::ENTRIES) that it writes. A node adds those, so
+    /// they use up none of its caller's limits.
+    fn index_entries(&self) -> (usize, usize) {
+        let is_entry = |op: &&Op| matches!(op, Op::Put { key, .. } | Op::Add { key, .. } if stored::flag_of_entry(key).is_some());
+        self.ops.iter().filter(is_entry).fold((0, 0), |sum, op| (sum.0 + 1, sum.1 + op.bytes()))
+    }
+
     fn check(&self, shards: u32) -> Result<(), String> {
         let is_placed = self.conditions.iter().any(|it| matches!(it.expect, Expect::Tenure(_)));
+        let (entries, entry_bytes) = if is_placed { self.index_entries() } else { (0, 0) };
         match is_placed {
-            true => self.check_counts_within(PLACED_OPS, limits::COMMIT_OPS + ADDED_CONDITIONS)?,
+            true => self.check_counts_within(
+                PLACED_OPS + entries.min(PLACED_OPS),
+                limits::COMMIT_OPS + ADDED_CONDITIONS,
+            )?,
             false => self.check_counts()?,
         }
         if self.group.is_none() && !self.letters.is_empty() {
@@ -504,7 +515,8 @@ impl Commit {
             within("value", value, limits::VALUE_BYTES, "bytes")?;
             total += key + end + value;
         }
-        let added = if self.is_keyed() { KEYED_BYTES } else { 0 };
+        // An entry is shorter than its letter, and a store relies on no commit having over twice the limit.
+        let added = entry_bytes.min(total / 2) + if self.is_keyed() { KEYED_BYTES } else { 0 };
         within("commit", total.saturating_sub(added), limits::COMMIT_BYTES, "bytes")?;
 
         let mut appends = BTreeSet::new();

@@ -13,6 +13,10 @@ pub const OWN: u8 = b'!';
 pub const MARKS: u8 = b'l';
 const HASH_DIGITS: usize = 16;
 
+/// Follows a copy's [flag](crate::timers::index::flag) in the entries of its index of outboxes and rules.
+/// So they lie between the flags and the hints of its timers, and end with those.
+pub const ENTRIES: u8 = b',';
+
 /// The length of a position in a key.
 pub const POSITION_DIGITS: usize = 12;
 
@@ -58,6 +62,12 @@ pub fn hash(stem: &[u8]) -> u64 {
 pub fn group_len(key: &[u8]) -> usize {
     let mut ends = key.iter().enumerate().filter(|(_, byte)| [b'/', OWN].contains(byte));
     ends.nth(1).map_or(key.len(), |(at, _)| at)
+}
+
+/// The length of the flag in `key`, if that is one of the [`ENTRIES`].
+pub fn flag_of_entry(key: &[u8]) -> Option<usize> {
+    let flag = key.strip_prefix(b"~")?.iter().position(|it| !it.is_ascii_hexdigit())? + 1;
+    (key[flag] == ENTRIES).then_some(flag)
 }
 
 /// The places that follow each `/`.

@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use bytes::Bytes;
-use shardroot_types::stored::POSITION_DIGITS;
+use shardroot_types::stored::{ENTRIES, POSITION_DIGITS, flag_of_entry};
 use shardroot_types::timers::index::flag;
 use shardroot_types::{Commit, DEEDS_SHARD, Item, Op, Scan};
 
@@ -27,8 +27,6 @@ use crate::{Position, Positions, records};
 
 /// What the keys of the records of listed copies begin with, in the deeds' shard.
 pub(crate) const LISTED: &str = "s/listed/";
-/// Puts the entries between the flags and the hints of a copy's timers, so they end with those.
-const APART: u8 = b',';
 const ERASED: u8 = b'_';
 /// The kinds of own key that few groups have: [loads](crate::loads), named marks and [rules](crate::rules).
 pub(super) const RULED: [u8; 3] = [b'b', super::NAMED_MARK, b'r'];
@@ -56,7 +54,7 @@ impl Filed {
     }
 
     fn prefix(self, copy: Copy) -> Vec<u8> {
-        [&flag(copy.number)[..], &[APART, self as u8]].concat()
+        [&flag(copy.number)[..], &[ENTRIES, self as u8]].concat()
     }
 
     fn stem(self, copy: Copy, receiver: &[u8]) -> Vec<u8> {
@@ -130,7 +128,7 @@ pub(crate) fn ruled_at(copy: Copy, start: &[u8]) -> Scan {
 }
 
 fn ruled_from(copy: Copy, position: Position) -> Scan {
-    let prefix = [&flag(copy.number)[..], &[APART], b"r-"].concat();
+    let prefix = [&flag(copy.number)[..], &[ENTRIES], b"r-"].concat();
     let start = [&prefix, format!("{position}.").as_bytes()].concat().into();
     Scan { start, ..Scan::prefix(copy.first_shard, prefix) }
 }
@@ -142,8 +140,8 @@ pub(crate) fn position_in(key: &[u8]) -> Option<Position> {
 
 /// The length of the flag in an entry's `key`, its receiver and its sender.
 fn pieces(key: &[u8]) -> Option<(usize, [&[u8]; 2])> {
-    let flag = key.strip_prefix(b"~")?.iter().position(|it| !it.is_ascii_hexdigit())? + 1;
-    let [APART, _, groups @ .., b'.'] = &key[flag..] else { return None };
+    let flag = flag_of_entry(key)?;
+    let [_, _, groups @ .., b'.'] = &key[flag..] else { return None };
     let (to, from) = groups.split_at(groups.iter().position(|it| *it == b'-')?);
     Some((flag, [to, &from[1..]]))
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardroot_types::preserved::{self, REST, Record};
-use shardroot_types::stored::group_len;
+use shardroot_types::stored::{flag_of_entry, group_len};
 
 use super::encoded::{Asked, Encoded};
 use super::resolve::{Earlier, Need, Request, Stop, conflict};
@@ -18,6 +18,9 @@ use crate::{Bytes, Cause, CommitError, Condition, Expect, Item, Seq, ShardId, li
 /// A held group's commit begins a new batch behind so many bytes. What it preserves had no weight in
 /// the queue, so one batch of small deletes could otherwise take any memory.
 pub(super) const BATCH_BYTES: usize = 1 << 20;
+
+/// What an entry of the index has in a log beside its key, or more. None counts toward a commit's size.
+const ENTRY_REST: usize = 16;
 
 /// The values that one commit ends.
 struct Ended<'a> {
@@ -106,7 +109,10 @@ pub(super) fn preserve(
         let why = "the group is under a legal hold, so it cannot be erased";
         return Err(Stop::Failed(CommitError::Refused(Cause::Held, why.into())));
     }
-    let size = logged.size() as usize;
+    let entries = logged.ops().filter_map(|(_, op)| op.key_written());
+    let entries =
+        entries.filter(|key| flag_of_entry(key).is_some()).map(|key| key.len() + ENTRY_REST);
+    let size = (logged.size() as usize).saturating_sub(entries.sum());
     let (mut ended, mut puts) =
         (Ended { group, records: BTreeMap::new(), size, passed: 0 }, Vec::new());
     for ((lane_shard, key), is_counted) in written(&request.ops, &logged, group) {

@@ -47,7 +47,7 @@ pub(super) struct Log {
 pub(super) struct Place(u64);
 
 impl Place {
-    /// An entry starts within the largest usual chunk. It is not much larger than a commit.
+    /// An entry starts within the largest usual chunk. It is not much larger than twice a commit.
     const ENTRY_BITS: u32 = CHUNK_BYTES.end().ilog2();
     const OP_BITS: u32 = COMMIT_BYTES.ilog2() + 2;
     pub const SHORT_BITS: u32 = 40;
