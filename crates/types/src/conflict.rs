@@ -2,12 +2,18 @@
 //!
 //! It travels in the conflict's message, which every release spells alike and keeps with its verdicts:
 //! `key "K" of shard N WHAT`. A client spells it again in its caller's terms, with `lane "L"` in a group.
+//! If a store has cut the key short and names no condition, `WHAT` ends with a hash of the whole key.
 
 use std::fmt;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{CommitError, ShardId};
+
+/// A store quotes so much of a key, since it keeps thousands of verdicts, each with its message.
+const QUOTED: usize = 128;
+const HASHED: &str = "; the whole key has hash ";
 
 /// The key on which a condition, an `add` or an `append` failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +45,25 @@ impl CommitError {
 }
 
 impl Conflict {
+    /// As a store words it.
+    pub fn in_store(shard: ShardId, whole: &[u8], what: String) -> Self {
+        let key = Bytes::copy_from_slice(&whole[..whole.len().min(QUOTED)]);
+        let mut it = Self { place: Place::Shard(shard), key, is_cut: whole.len() > QUOTED, what };
+        if it.is_cut && it.condition().is_none() {
+            it.what += &format!("{HASHED}{:x}", xxh3_64(whole));
+        }
+        it
+    }
+
+    /// Takes the hash out of `what`, and gives a test of whether a stored key has it. None does if there
+    /// is no hash, as from release 0.6.0.
+    pub fn take_hash(&mut self) -> impl Fn(&[u8]) -> bool + use<> {
+        let at = self.what.rfind(HASHED);
+        let hash = at.and_then(|at| crate::stored::hex(&self.what.as_bytes()[at + HASHED.len()..]));
+        self.what.truncate(at.unwrap_or(self.what.len()));
+        move |key| hash.is_some_and(|hash| hash == xxh3_64(key))
+    }
+
     /// Undoes its `Display`.
     pub fn parse(message: &str) -> Option<Self> {
         let (key, rest) = unquote(message.strip_prefix("key ")?)?;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::Write;
 
 use shardroot_types::stored::group_len;
-use shardroot_types::{Bytes, Conflict, Place, once, preserved, timers};
+use shardroot_types::{Conflict, once, preserved, timers};
 
 use super::blanks::{Facts, ahead_of};
 use super::counting::Counting;
@@ -460,12 +460,7 @@ fn need_of(condition: &Condition) -> Need {
 }
 
 pub(super) fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
-    // Thousands of verdicts are kept for retries, each with its message.
-    const QUOTED: usize = 128;
-    let is_cut = key.len() > QUOTED;
-    let key = Bytes::copy_from_slice(&key[..key.len().min(QUOTED)]);
-    let conflict = Conflict { place: Place::Shard(shard), key, is_cut, what };
-    Stop::Failed(CommitError::Conflict(conflict.to_string()))
+    Stop::Failed(CommitError::Conflict(Conflict::in_store(shard, key, what).to_string()))
 }
 
 fn check(at: usize, condition: &Condition, found: Option<Stored<'_>>) -> Result<(), Stop> {
