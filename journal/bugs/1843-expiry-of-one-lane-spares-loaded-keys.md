@@ -11,6 +11,8 @@ Found by: the tester of the operator's tools
 
 **Fix** (not tried). Give `delete_range` an age, which the leader judges by `KeyAges`, as `find_loaded` does for rules. Or let a rule name a lane.
 
+Either adds to the interface of each client. No `seq` can stand for the age: a loaded key's version is above those of younger keys, and `before_seq` must go on sparing later writes.
+
 **Elsewhere.** The operation `expire`, and a plain partition's loads.
 
 **Test.** `promise/expiry-of-one-lane-spares-loaded-keys`, which is expected to fail.

@@ -315,7 +315,7 @@ so a bug that touches two areas stands under only one.
 - [1972](1972-replay-of-an-old-releases-commit-doubles-its-letter.md) A replay after a group's restore doubled a letter that 0.6.0 had posted
 - [2005](2005-index-entries-make-a-broadcast-too-large.md) The index's entries make a broadcast too large that 0.6.0 saves (promise, minor)
 
-## Retention, timers and holds (116)
+## Retention, timers and holds (117)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -577,7 +577,7 @@ so a bug that touches two areas stands under only one.
 - [1921](1921-recovery-just-after-a-death-fails.md) A forced recovery just after the others' death failed after 10 s
 - [1939](1939-script-calls-a-node-before-it-listens.md) A script calls a node before it listens
 
-## Dumps and loads (48)
+## Dumps and loads (49)
 
 - [27](027-load-cannot-tell-a-failed-move.md) `load` exited 0 though the keys had not moved
 - [66](066-dump-of-many-prefixes.md) A dump with 5,000 prefixes took 2.5 GB
@@ -626,6 +626,7 @@ so a bug that touches two areas stands under only one.
 - [1855](1855-load-takes-a-younger-key-for-its-own.md) `load` takes a younger key for one that it has just written
 - [1859](1859-rust-feed-and-dump-lack-the-lane-with-no-name.md) A Rust mirror or dump of some lanes lacked the lane with no name
 - [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
+- [1912](1912-second-load-of-a-group-writes-its-keys-again.md) A second load into a group writes its keys again
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 
 ## Feeds and observers (88)

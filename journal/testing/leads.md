@@ -298,7 +298,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1909 | the core | A follower showed a key 0.124 s past its timer's 100 ms, just after its leader was paused. On 0.6.0. |
 | 1910 | the core | Behind 1.5 million outboxes, a letter between two other groups had not arrived after 30 s. Fixed with 1869. |
 | 1911 | the clients | A read that the client's own certificate does not allow is `refused` in `apply`, where such a commit is `invalid`. On 0.6.0. |
-| 1912 | the clients | A second `load --group` of a dump with ages changes the root and the versions. The manual says that it changes nothing. |
 | 1914 | the operator's tools | Just after one `cluster restore` with kept letters, two dumps failed with "letters on their way". |
 | 1915 | the operator's tools | A purge beside a retirement's end failed with "that partition has been retired". By reading, `compact --group` lists the partitions first, and fails if one is removed before its turn. A rerun leaves it out |
 | 1916 | the operator's tools | `backup check` passes with `leases/` removed, though `--at` is then refused for the idle time since the last backup. |
