@@ -317,6 +317,7 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1963 | the work on crowds | By reading, 3,000 clients overflow a pool's table of names, so that a receipt lasts about seven seconds, and a later retry is *unknown* |
 | 1986 | [light partitions](../replication/light-partitions.md#a-wrong-guess-the-bar-needs-no-limit) | `sick_nodes.py --rate 1000` failed `death` and `starvation` on its reads' p99, on shared cores. In a second pair of runs this release passed both and 0.6.0 failed both. With no fault that p99 went from 1.1 to 10 ms between seconds, where the script allows a factor of two. It needs quiet cores |
 | 1984 | [a planned switch](../bugs/1984-far-client-is-held-to-one-window.md) | A switch at 25,000 commits/s failed requests of four clients. One cause is fixed, which alone does not explain that run |
+| 2010 | the control simulation | In 1 of 40 seeds with no catalogue (`--replay 55 --episodes 2 --only force-recover,replace --kind bare`), a forced recovery's sole survivor restarted while a node that had been replaced before it ran. `status` advises `cluster confirm`, which refuses and asks for `force-recover --keep`. The simulated operator does not give that there, so its replacement never ends. Whether the refusal is needed is not traced |
 | 2006 | `testing/upgrade storm` | Once, a paused node of 0.6.0 was gone when the storm woke it, with no line in its log or the kernel's. Its exit status was not kept. The shell that had started the run ended in that second, so a signal from outside is likely. It is not traced |
 | 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |
 | 2007 | the fix of 1871 | While every expiry weighed as a range delete (`7ff1694d`), two simulations failed: `nor_two_bad_moments` had a second election, and the repair in `a_disk_may_be_lost_during_a_repair` did not begin within 1 s at seed 5. That change only moves flushes. They pass now that a log's first 64 expiries weigh as before, but neither failure was traced |
