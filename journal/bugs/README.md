@@ -4,7 +4,7 @@
 so a bug that touches two areas stands under only one.
 [Known issues](../../docs/known-issues.md) lists those that are still open.
 
-## Backups and restores (204)
+## Backups and restores (205)
 
 - [17](017-schedule-stops-after-crash.md) Scheduled backups stopped in silence after a crash
 - [18](018-time-zone-ignored.md) A time's offset was dropped if it had a fraction
@@ -210,6 +210,7 @@ so a bug that touches two areas stands under only one.
 - [1974](1974-backup-of-step-one-cannot-restore-a-pool.md) The manual's way back after an upgrade does not work for a cluster
 - [1980](1980-restore-after-the-upgrade-drops-a-lasting-value.md) A group's restore drops a lasting value, for a timer of 0.6.0 that had ended
 - [1988](1988-erasure-in-mid-upgrade-stays-in-the-backups.md) A group that is erased in mid-upgrade stays in a quiet partition's backups
+- [2008](2008-key-used-again-after-an-undone-restore-loses-its-letter.md) A key that was used again after an undone restore lost its letter
 
 ## Erasure (41)
 
@@ -255,7 +256,7 @@ so a bug that touches two areas stands under only one.
 - [1933](1933-lone-stubs-outlast-an-erasure-again.md) A lone sender's stubs outlasted an erasure again
 - [2001](2001-erase-rewrites-all-of-its-range.md) `erase` rewrites all of its group's range
 
-## Letters (57)
+## Letters (58)
 
 - [30](030-relay-drops-mail.md) The example's relay deleted saved messages undelivered
 - [74](074-one-message-blocks-the-relay.md) One invalid event stopped the example's relay for good
@@ -313,6 +314,7 @@ so a bug that touches two areas stands under only one.
 - [1965](1965-plain-load-drops-a-replayed-letter-that-deletes.md) After a restore, a plain load makes a replayed letter vanish that it did not bring back
 - [1966](1966-plain-load-of-a-lane-doubles-a-replayed-letter.md) After a restore and a plain load of one lane, a replayed letter applies twice
 - [1972](1972-replay-of-an-old-releases-commit-doubles-its-letter.md) A replay after a group's restore doubled a letter that 0.6.0 had posted
+- [2003](2003-replay-under-a-new-key-doubles-its-letter.md) The manual's replay for a held group delivered its letter twice
 - [2005](2005-index-entries-make-a-broadcast-too-large.md) The index's entries make a broadcast too large that 0.6.0 saves (promise, minor)
 
 ## Retention, timers and holds (117)
@@ -628,6 +630,7 @@ so a bug that touches two areas stands under only one.
 - [1887](1887-gevent-misses-the-end-of-a-tests-first-child.md) A test under gevent waited for ever for a child that had ended
 - [1912](1912-second-load-of-a-group-writes-its-keys-again.md) A second load into a group writes its keys again
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
+- [2004](2004-replay-after-a-lost-historys-dump-applies-twice.md) After a cluster's restore, a group that is brought forward again gets replays twice
 
 ## Feeds and observers (88)
 

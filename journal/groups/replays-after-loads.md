@@ -38,4 +38,4 @@ The seeded test gives each letter effects of its own, in two lanes, and mixes re
 - A load of a group's own dump saves two more commits, even if it is refused. Its record has under 100 bytes after the manual's recipe, and at most about 16 KB.
 - A dump of 0.6.0 does not say that it is whole. After its load the group's own repeats are *unknown*, and a replayed letter that appends is set aside.
 - Nothing is recorded for lines with no first line, for a limited certificate or at a leader of 0.6.0. The last two get a warning. A dump that was edited by hand, or is of a namesake in another cluster, is believed.
-- If a partition goes back to a backup, its stubs go back too. A later dump that is loaded there does not bring them back.
+- If a partition goes back to a backup, its stubs go back too. A later dump that is loaded there does not bring them back, which is bug 2004.

@@ -27,7 +27,8 @@ const AT_SEQ: &str = "=";
 /// In place of a fate: it was saved, and a load may have taken it back.
 const IN_DOUBT: &str = "?";
 const LOADED_OVER: &str = "it was saved, but an earlier dump has since been loaded over its group: read \
-                           the data, and if it is gone, send it under a new key";
+                           the data, and if it is gone, send it under a new key, without the \
+                           letters that had arrived";
 
 const DECIDED: &str = "its idempotency key was decided at ";
 const REUSED: &str = "this idempotency key was used for another commit of the group: give each \

@@ -364,10 +364,10 @@ impl Load {
         all.unchanged += counts.unchanged;
         all.timers += counts.timers;
         // A commit that puts nothing has the `seq` of an earlier one.
-        let seq = (counts.loaded + counts.unchanged > 0).then_some(receipt.seq);
-        all.written.extend(seq);
+        let keys = counts.loaded + counts.unchanged;
+        all.written.extend((keys > 0).then_some(receipt.seq));
         if let Some(own) = &mut self.own {
-            own.done.note(seq, part.keys.keys().map(|name| &name.0));
+            own.note(receipt.seq, keys, part.keys.keys().map(|name| &name.0));
         }
         (all.seq, all.root) = (receipt.root_seq, receipt.root.to_string());
         Ok(())

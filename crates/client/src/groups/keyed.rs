@@ -130,6 +130,7 @@ impl GroupReader {
                 overwrites: load.overwrites,
                 covers: covers.into(),
                 end: end.clone(),
+                seen_seq: Some(load.seen),
             };
             match rpc(&node).take_back(request).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(None),

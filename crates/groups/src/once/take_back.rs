@@ -80,6 +80,9 @@ impl TakeBack {
         let Some(record) = get(&key)?.filter(|_| self.kind(&key) == RECORD) else {
             return Ok(commit);
         };
+        if record.version > self.load.seen {
+            return Ok(commit);
+        }
         let is_later = record.version > self.load.seq;
         if !is_later && !self.is_foreign && (self.is_exact() || !self.load.is_empty) {
             return Ok(commit);

@@ -29,8 +29,10 @@ pub struct Reload {
     pub seq: Seq,
     /// What the dump says that it has.
     pub covers: Covers,
-    /// The group has no key.
+    /// The group has no key, or none but those that this dump has given it.
     pub is_empty: bool,
+    /// That was seen at this `seq`, so later commits stay. The highest stands for the load's beginning.
+    pub seen: Seq,
     /// It may replace values.
     pub overwrites: bool,
 }
@@ -205,8 +207,9 @@ impl Question<'_> {
             return Has::Yes;
         }
         // All that the group has, it then has from this dump.
-        let is_fresh = load.is_empty && arrived < *began && !overlaps;
-        let before = match arrived > *began {
+        let is_during = arrived > load.seen.min(*began);
+        let is_fresh = load.is_empty && !is_during && !overlaps;
+        let before = match is_during {
             true if !overlaps => Has::Yes,
             true => Has::Unknown,
             false if is_fresh => Has::No,

@@ -42,6 +42,8 @@ struct Arrivals {
     earlier: Vec<Seq>,
     /// This record's version is one too.
     has_applied: bool,
+    /// Those of the keyed letters before the last. A restore may bring back the commit of any.
+    ids: Vec<Seq>,
 }
 
 /// A letter that has met its stub.
@@ -61,26 +63,27 @@ impl Double<'_> {
     /// The ruling holds only while the stub has that value.
     pub async fn judge<F: Fleet>(&self, pool: &Pool<F>) -> Result<Replay> {
         let (shard, key) = (self.to.1.copy.first_shard, [&self.stub.0[..], b"-"].concat());
-        let replay = |ruling, earlier| {
-            let arrivals = Arrivals { earlier, has_applied: ruling == Ruling::Apply };
-            Replay { ruling, arrivals: (key.clone().into(), records::encode(&arrivals)) }
-        };
-        let is_new = self.is_new(pool).await?;
-        if is_new == Has::Yes {
-            return Ok(replay(Ruling::Apply, Vec::new()));
-        }
         let gets = [self.stub.0.clone(), key.clone().into()].map(|key| Read::Get { shard, key });
         let loads = Read::Scan(Reloads::scan(self.to.1.copy, &self.outbox.to));
         let mut answers = read(pool, self.to.0, gets.into_iter().chain([loads]).collect()).await?;
         let loads = Reloads::new(page(answers.pop())?)?;
-        let arrivals = match (value(answers.pop())?, value(answers.pop())?) {
+        let (arrivals, mut ids) = match (value(answers.pop())?, value(answers.pop())?) {
             (Some(found), _) => {
-                let Arrivals { mut earlier, has_applied } = records::decode(&found.value)?;
+                let Arrivals { mut earlier, has_applied, ids } = records::decode(&found.value)?;
                 earlier.extend(has_applied.then_some(found.version));
-                earlier
+                (earlier, ids)
             }
-            (None, stub) => Vec::from_iter(stub.map(|it| it.version)),
+            (None, stub) => (Vec::from_iter(stub.map(|it| it.version)), Vec::new()),
         };
+        ids.extend(self.last_id);
+        let replay = |ruling, earlier, ids| {
+            let arrivals = Arrivals { earlier, has_applied: ruling == Ruling::Apply, ids };
+            Replay { ruling, arrivals: (key.clone().into(), records::encode(&arrivals)) }
+        };
+        let is_new = self.is_new(pool, &ids).await?;
+        if is_new == Has::Yes {
+            return Ok(replay(Ruling::Apply, Vec::new(), Vec::new()));
+        }
         let has = match arrivals.last() {
             Some(last) if !loads.reach(*last) => Has::Yes,
             _ => self.has_effects(pool, &loads, &arrivals).await?,
@@ -91,26 +94,25 @@ impl Double<'_> {
             (Has::Yes, Has::No) => Ruling::Drop,
             (Has::Yes, _) => Ruling::SetAside(MAY_REPEAT),
         };
-        Ok(replay(ruling, arrivals))
+        Ok(replay(ruling, arrivals, ids))
     }
 
-    /// Whether its sender had the earlier commit too, when it saved this one.
-    async fn is_new<F: Fleet>(&self, pool: &Pool<F>) -> Result<Has> {
+    /// Whether its sender had the commit of one of the earlier `ids` too, when it saved this one.
+    async fn is_new<F: Fleet>(&self, pool: &Pool<F>, ids: &[Seq]) -> Result<Has> {
         let is = |it| if it { Has::Yes } else { Has::No };
         let Some((_, time)) = self.letter.keyed else {
             // Within a course the sender's receipts decide what is a retry.
             return Ok(is(self.stub.1 == self.letter.course));
         };
         let is_late = time.saturating_sub(self.stub.1) >= once::LIFE.as_micros() as u64;
-        let (true, Some(name), Some(last)) = (is_late, self.outbox.sender_name(), self.last_id)
-        else {
+        let (true, Some(name), [_, ..]) = (is_late, self.outbox.sender_name(), ids) else {
             return Ok(is(is_late));
         };
         let scan = vec![Read::Scan(Reloads::scan(self.from.1.copy, name))];
         let loads = Reloads::new(page(read(pool, self.from.0, scan).await?.pop())?)?;
-        // After its store went back, the earlier id may be the higher.
-        let earlier = last.min(self.id);
-        Ok(loads.has(&[earlier], (None, Effect::NewKey), self.id))
+        // After its store went back, an earlier id may be the higher.
+        let earlier = Vec::from_iter(ids.iter().map(|it| self.id.min(*it)));
+        Ok(loads.has(&earlier, (None, Effect::NewKey), self.id))
     }
 
     /// Whether the receiver has what the letter did at those `arrivals`.

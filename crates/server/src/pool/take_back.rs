@@ -26,7 +26,13 @@ impl Service {
             asked::Covers::Group => Covers::Group,
         };
         let pb::TakeBackRequest { after_seq: seq, is_empty, overwrites, .. } = request;
-        let load = Reload { seq, covers, is_empty, overwrites };
+        let load = Reload {
+            seq,
+            covers,
+            is_empty,
+            seen: request.seen_seq.unwrap_or(u64::MAX),
+            overwrites,
+        };
         let group = Group::from(request.group.unwrap_or_default());
         let store = self.for_reads(&request.header.unwrap_or_default()).await?;
         let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
@@ -45,7 +51,7 @@ impl Service {
                 [lanes, commits].map(|it| it.into_iter().take(Reloaded::LISTED).collect());
             let done = Reloaded { is_complete, lanes, commits };
             let seq = save(load.end((seat.copy, &group.name), began, done)).await?;
-            return Ok(pb::TakenBack { seq, keys_stand: false });
+            return Ok(pb::TakenBack { seq, ..<_>::default() });
         }
         let mut walk = TakeBack::new(seat.copy, position, load, store.head().seq);
         let keys_stand = loop {
@@ -59,6 +65,10 @@ impl Service {
             save(commit).await?;
             walk = rest;
         };
-        Ok(pb::TakenBack { seq: save(load.begin(seat.copy, &group.name)).await?, keys_stand })
+        Ok(pb::TakenBack {
+            seq: save(load.begin(seat.copy, &group.name)).await?,
+            keys_stand,
+            is_revived: load.seq < seat.revived,
+        })
     }
 }

@@ -19,7 +19,8 @@ use crate::storm::Storm;
 
 pub const INTO_EMPTY: Reload = Reload { is_empty: true, ..OVERWRITING };
 const OVERWRITING: Reload = Reload { overwrites: true, ..PLAIN };
-const PLAIN: Reload = Reload { seq: 0, covers: Covers::Group, is_empty: false, overwrites: false };
+const PLAIN: Reload =
+    Reload { seq: 0, covers: Covers::Group, is_empty: false, seen: u64::MAX, overwrites: false };
 
 pub struct Tenant {
     pub group: Group,
@@ -430,6 +431,39 @@ fn a_dump_of_another_history_puts_every_key_in_doubt() {
         tenant.take_back(one + 1000, kind);
         assert!(["1", "2"].iter().all(|it| is_unknown(&tenant.keyed(&commit, it))));
     }
+}
+
+/// Bug 2008.
+#[test]
+fn a_key_that_is_used_again_sends_its_letter_though_a_replay_of_it_was_taken_back() {
+    let mut storm = founded();
+    let (tenant, letter) = (Tenant::named(&storm, "a"), Commit::new().add(0, "n", 1).ops);
+    let commit = Commit::new().send(Group::new("b"), letter);
+    let send = |storm: &mut Storm| {
+        let seq = tenant.keyed(&commit, "k").unwrap().seq;
+        storm.run_round();
+        seq
+    };
+    let first = send(&mut storm);
+    tenant.take_back(first - 1, INTO_EMPTY);
+    send(&mut storm);
+    tenant.take_back(first, INTO_EMPTY);
+    tenant.wait(&storm, 12);
+    send(&mut storm);
+    assert_eq!(storm.received(), ["2"]);
+}
+
+/// Bug 2003.
+#[test]
+fn a_group_that_is_seen_to_have_just_its_dump_ends_the_keys_of_the_commits_until_then() {
+    let storm = founded();
+    let (tenant, commit) = (Tenant::new(&storm), Commit::new().append(0, "m/", ""));
+    let seq_of = |key| tenant.keyed(&commit, key).unwrap().seq;
+    let [one, _] = ["1", "2"].map(seq_of);
+    tenant.take_back(one, OVERWRITING);
+    let (seen, meanwhile) = (tenant.store.head().seq, seq_of("3"));
+    tenant.take_back(one, Reload { seen, ..INTO_EMPTY });
+    assert!(["1", "3"].map(seq_of) == [one, meanwhile] && seq_of("2") > meanwhile);
 }
 
 /// Bug 1886.

@@ -154,7 +154,8 @@ impl Run {
             self.receiver.send(Commit::erasing(Group::new("b"))).unwrap();
         }
         let (covers, overwrites) = (covers.copied().unwrap_or_default(), self.rng.bool());
-        let load = Reload { seq, covers, is_empty: self.keys().is_empty(), overwrites };
+        let load =
+            Reload { seq, covers, is_empty: self.keys().is_empty(), overwrites, ..INTO_EMPTY };
         let (began, mut done) = (self.receiver.begin_load(load), Reloaded::default());
         let killed_at = (self.rng.u8(..8) == 0).then(|| self.rng.usize(..=dump.len()));
         let (there, mut left) = (self.keys(), dump.len());
