@@ -632,7 +632,7 @@ so a bug that touches two areas stands under only one.
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 - [2004](2004-replay-after-a-lost-historys-dump-applies-twice.md) After a cluster's restore, a group that is brought forward again gets replays twice
 
-## Feeds and observers (88)
+## Feeds and observers (89)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -722,6 +722,7 @@ so a bug that touches two areas stands under only one.
 - [1968](1968-test-sets-up-within-half-a-second.md) A test gives its set-up half a second
 - [1976](1976-feed-behind-a-proxy-waits-for-ever-for-a-silent-node.md) Behind an HTTP/2 proxy, feeds, snapshots and dumps wait for ever for a silent node
 - [1979](1979-old-cursor-of-other-lanes-gets-no-snapshot.md) A cursor that 0.6.0 has given takes new lanes with no snapshot, and says `caught_up`
+- [2009](2009-dead-partitions-snapshots-take-a-gateways-turns.md) A dead partition's snapshots take a gateway's turns and room from sound groups
 
 ## Moves and retirement (79)
 
@@ -1216,8 +1217,7 @@ so a bug that touches two areas stands under only one.
 - [1977](1977-stale-reads-behind-a-proxy-never-leave-a-silent-node.md) Behind an HTTP/2 proxy, a client with `max_stale` stays with a paused copy
 - [2000](2000-a-test-races-the-end-of-its-connection.md) A test raced the end of its connection
 
-## The store and its disk (136)
-## The store and its disk (135)
+## The store and its disk (137)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync

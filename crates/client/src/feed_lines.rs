@@ -21,7 +21,35 @@ pub(crate) struct FeedLines {
     lines: Mutex<HashMap<String, Vec<Weak<Line>>>>,
     pub counter: OnceLock<Counter>,
     /// The turns of all feeds' snapshots, if they are limited.
-    pub snapshots: OnceLock<Arc<Semaphore>>,
+    pub snapshots: OnceLock<SnapshotTurns>,
+}
+
+/// One partition may have only half, so that one which falls silent leaves some to the others.
+pub(crate) struct SnapshotTurns {
+    pub all: Arc<Semaphore>,
+    half: usize,
+    partitions: Mutex<HashMap<u32, Arc<Semaphore>>>,
+}
+
+impl SnapshotTurns {
+    pub fn new(count: usize) -> Self {
+        Self {
+            all: Semaphore::new(count).into(),
+            half: count.div_ceil(2),
+            partitions: <_>::default(),
+        }
+    }
+
+    /// Take one of these before one of `all`.
+    pub fn of(&self, partition: u32) -> Arc<Semaphore> {
+        let new = || Semaphore::new(self.half).into();
+        self.partitions.lock().entry(partition).or_insert_with(new).clone()
+    }
+
+    /// Whether a snapshot of some partition must wait.
+    pub fn are_short(&self) -> bool {
+        self.partitions.lock().values().chain([&self.all]).any(|it| it.available_permits() == 0)
+    }
 }
 
 impl FeedLines {

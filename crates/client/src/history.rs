@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use shardroot_wire::{ChangeStream, Line, Malformed, parse_all, parse_cursor, pb};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::feed_lines::SnapshotTurns;
 use crate::route::{Failure, Node, Route};
 use crate::search::Want;
 use crate::{Change, Client, Cursor, Error, Proof, Result, Selection, Seq, ShardId};
@@ -61,10 +61,10 @@ impl Client {
         self.route().fleet.feed_lines.counter.get_or_init(|| Box::new(count));
     }
 
-    /// Lets all later feeds together, also its siblings', read only `count` snapshots at once. The others
-    /// wait for their turn. Only the first call has an effect.
+    /// Lets all later feeds together, also its siblings', read only `count` snapshots at once, and half
+    /// as many of one partition. The others wait for their turn. Only the first call has an effect.
     pub fn limit_snapshots(&self, count: usize) {
-        self.route().fleet.feed_lines.snapshots.get_or_init(|| Semaphore::new(count).into());
+        self.route().fleet.feed_lines.snapshots.get_or_init(|| SnapshotTurns::new(count));
     }
 
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`

@@ -17,11 +17,12 @@ use shardroot_groups::records::Site;
 use shardroot_wire::pb::feeds_client::FeedsClient;
 use shardroot_wire::pb::sight::Outcome;
 use shardroot_wire::{ChangeStream, STREAM_WINDOW, parse_all, parse_site, pb, repeated};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
 
+use crate::feed_lines::SnapshotTurns;
 use crate::fleet::ASK_TIMEOUT;
 use crate::route::{Backoff, Failure, Node, Route};
 use crate::{Client, Cursor, Error, Group, Result, Seq, Watch};
@@ -111,8 +112,7 @@ impl GroupWatch {
             }
             let timeout = self.nodes.client.route().fleet.config.timeout;
             if called.elapsed() >= timeout {
-                let is_crowded =
-                    self.nodes.shared_turns().is_some_and(|it| it.available_permits() == 0);
+                let is_crowded = self.nodes.shared_turns().is_some_and(SnapshotTurns::are_short);
                 if is_crowded && self.cursor().awaits_snapshot() {
                     let why = format!("overloaded: its snapshot had no turn in {timeout:?}");
                     return Err(Error::Overloaded(why));
@@ -191,8 +191,10 @@ impl Nodes {
     async fn partitions(&self, again: bool) -> Result<Vec<u32>> {
         if again {
             sleep(SEARCH_PAUSE).await;
-            // The positions may only be waiting for their turn.
-            drop(self.dumps.acquire().await);
+            // The positions may only be waiting for their turn. A group has no others to look for.
+            drop(
+                self.dumps.acquire_many(if self.group.is_some() { DUMPS as u32 } else { 1 }).await,
+            );
         } else if let Some(group) = &self.group {
             match self.client.group(group.clone()).locate().await {
                 // A feed outlives a recovery, as the rest of a client does not.
@@ -207,32 +209,34 @@ impl Nodes {
         Ok(self.client.map().await?.partitions.iter().map(|it| it.id).collect())
     }
 
-    /// One among this feed's dumps, and then among those of all feeds.
-    async fn turn(&self) -> Vec<OwnedSemaphorePermit> {
-        let mut turns = Vec::new();
-        for among in [Some(&self.dumps), self.shared_turns()].into_iter().flatten() {
-            turns.push(among.clone().acquire_owned().await.expect("it is never closed"));
-        }
-        turns
-    }
-
-    fn shared_turns(&self) -> Option<&Arc<Semaphore>> {
+    fn shared_turns(&self) -> Option<&SnapshotTurns> {
         self.client.route().fleet.feed_lines.snapshots.get()
     }
 
-    /// A partition that has fallen silent while it waited gives its turn to the next.
+    /// A partition that has fallen silent while it waited gives its turns to the next. It keeps only its
+    /// place among its own dumps, and takes room only once it has answered.
     async fn dump_in_turn(&self, route: &Arc<Route>, positions: &Positions) -> Result<Answers> {
-        let (turn, mut opening) = (self.turn().await, pin!(self.dump(route, positions)));
-        let (answers, turn) = match timeout(ASK_TIMEOUT, &mut opening).await {
-            Ok(answers) => (answers?, turn),
+        let take = async |among: Option<Arc<Semaphore>>| {
+            Some(among?.acquire_owned().await.expect("it is never closed"))
+        };
+        let (own, all) =
+            (|| Some(self.dumps.clone()), || self.shared_turns().map(|it| it.all.clone()));
+        // A group's feed looks no further while it holds one of its own.
+        let first = take(own().filter(|_| self.group.is_some())).await;
+        let place = take(self.shared_turns().map(|it| it.of(route.partition))).await;
+        let first = if first.is_some() { first } else { take(own()).await };
+        let (turns, mut opening) = ([first, take(all()).await], pin!(self.dump(route, positions)));
+        let (answers, turns) = match timeout(ASK_TIMEOUT, &mut opening).await {
+            Ok(answers) => (answers?, turns),
             Err(_) => {
-                drop(turn);
-                (opening.await?, self.turn().await)
+                drop(turns);
+                (opening.await?, [take(own()).await, take(all()).await])
             }
         };
+        let held = (turns, place, route.fleet.feed_lines.count(SNAPSHOT_BYTES)?);
         Ok(answers
             .inspect(move |_| {
-                let _held = &turn;
+                let _held = &held;
             })
             .boxed())
     }
@@ -245,7 +249,6 @@ impl Nodes {
             let first = chunks.next(count).await?.and_then(|first| first.sight);
             Ok((first.ok_or(Error::Unavailable("the snapshot ended".into()))?, chunks))
         };
-        let room = route.fleet.feed_lines.count(SNAPSHOT_BYTES)?;
         // It is large, and an unoptimized build copies it onto the stack at each level.
         let opening = Box::pin(route.stream(true, open));
         let (opened, turn) = route.fleet.snapshots.open(route.partition, opening).await;
@@ -256,17 +259,15 @@ impl Nodes {
             let positions = deeds.iter().map(|it| it.positions.clone());
             self.client.router().note_fed(route.partition, positions);
         }
-        let rest = stream::try_unfold(
-            (chunks, route.clone(), (turn, room)),
-            async |(mut chunks, route, held)| {
+        let rest =
+            stream::try_unfold((chunks, route.clone(), turn), async |(mut chunks, route, held)| {
                 let answer = match chunks.next(|bytes| route.fleet.feed_lines.count(bytes)).await? {
                     None => return Ok(None),
                     Some(pb::SnapshotChunk { last: true, .. }) => Answer::Dumped,
                     Some(chunk) => Answer::Entries(repeated(chunk.lanes)),
                 };
                 Ok(Some((answer, (chunks, route, held))))
-            },
-        );
+            });
         // The feed starts a dump again if that ends early.
         let rest =
             rest.take_while(|it| std::future::ready(!matches!(it, Err(Error::Unavailable(_)))));
