@@ -13,7 +13,7 @@ Found by: the tester of the operator's tools
 
 **Elsewhere.** `extract` takes the clock from the last batch, and so a loaded key's age lacks the idle time before the moment.
 
-**Fix.** `extract` takes the ages of the backup that covers the root, as a restore does. Those are ages that the keys have really reached, so none expires early, and its timers count on in the same way. To take off the time between the moment and that backup would only postpone expiries.
+**Fix.** `extract` takes the ages of the backup that covers the root, as a restore does. Those are ages that the keys have really reached, so none expires early, and its timers count on in the same way. A dump then [takes off](2013-dump-to-a-time-has-later-ages.md) the time since its moment.
 
 **Test.** `an_extract_has_the_ages_of_the_backup_that_covers_it`. `promise/dump-to-a-time-has-the-last-backups-ages` holds.
 

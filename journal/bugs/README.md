@@ -317,7 +317,7 @@ so a bug that touches two areas stands under only one.
 - [2003](2003-replay-under-a-new-key-doubles-its-letter.md) The manual's replay for a held group delivered its letter twice
 - [2005](2005-index-entries-make-a-broadcast-too-large.md) The index's entries make a broadcast too large that 0.6.0 saves (promise, minor)
 
-## Retention, timers and holds (117)
+## Retention, timers and holds (118)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -436,6 +436,7 @@ so a bug that touches two areas stands under only one.
 - [1989](1989-reads-that-keep-coming-for-late-timers-stall-other-groups.md) Reads that keep coming for one group's late timers stall the client's other groups for seconds
 - [1995](1995-timers-fall-behind-on-an-overloaded-leader.md) Timers fall behind without end on an overloaded leader
 - [1997](1997-timer-is-late-after-all-its-machines-boot.md) A message outlives its timer by the outage, if the machines of all its copies boot
+- [2013](2013-dump-to-a-time-has-later-ages.md) A dump to a time gave the ages of a later moment
 
 ## Certificates and audit (33)
 
@@ -579,7 +580,7 @@ so a bug that touches two areas stands under only one.
 - [1921](1921-recovery-just-after-a-death-fails.md) A forced recovery just after the others' death failed after 10 s
 - [1939](1939-script-calls-a-node-before-it-listens.md) A script calls a node before it listens
 
-## Dumps and loads (49)
+## Dumps and loads (51)
 
 - [27](027-load-cannot-tell-a-failed-move.md) `load` exited 0 though the keys had not moved
 - [66](066-dump-of-many-prefixes.md) A dump with 5,000 prefixes took 2.5 GB
@@ -631,6 +632,7 @@ so a bug that touches two areas stands under only one.
 - [1912](1912-second-load-of-a-group-writes-its-keys-again.md) A second load into a group writes its keys again
 - [1929](1929-dump-of-a-full-node-loses-its-snapshot.md) A dump of a full node can lose its snapshot
 - [2004](2004-replay-after-a-lost-historys-dump-applies-twice.md) After a cluster's restore, a group that is brought forward again gets replays twice
+- [2012](2012-test-of-a-slow-leader-fails-under-load.md) The test of a slow leader failed on a crowded machine
 
 ## Feeds and observers (89)
 

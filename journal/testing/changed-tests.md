@@ -386,3 +386,5 @@ A review listed the tests that had been weakened, or could not fail. Nobody else
 A first try met the guard on letters by pausing the sender. That cannot work, since the receiver's revival needs the sender too. Nor does a mere restart arm the guard.
 
 **Still weak:** `testing/tenants` excuses a shed commit without checking that its client was overloaded.
+
+`a_slow_leader_does_not_make_its_clients_poll_the_others` moved to the client's model, where it counts questions and not bytes (bug 2012).

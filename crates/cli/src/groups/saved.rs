@@ -112,6 +112,9 @@ pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     }
     let (Extracted { snapshot, clock, clock_at_root, ages }, _dir) =
         read_shards(&place(partition)?, found, part.value.copy.all_shards(), scratch)?;
+    // The backup that covers that time may be a later one.
+    let ages = ages
+        .earlier_by(at.and_then(|at| found.made.duration_since(at.time).ok()).unwrap_or_default());
     let (part, calendar, head) = (part.clone(), calendar.clone(), found.head);
     Ok(Extract { snapshot, part, partition, head, calendar, clock, clock_at_root, ages, _dir })
 }

@@ -233,3 +233,20 @@ async fn a_seeds_old_map_does_not_settle_that_a_partition_does_not_exist() {
     model.set(1, |it| it.unheard_of = 0);
     commit(&client, 2).await.unwrap();
 }
+
+/// The first silence is long enough to make the client look for a successor.
+#[tokio::test(start_paused = true)]
+async fn a_slow_leader_does_not_make_its_clients_poll_the_others() {
+    let (model, client, leader) = in_use(1).await;
+    let asked = || model.counts()[leader + 1..].iter().map(|it| it.locates).sum::<usize>();
+    let before = asked();
+    for _ in 0..10 {
+        model.make(leader..=leader, Health::Silent).await;
+        let outcome = commit(&client, 0);
+        sleep(300 * MS).await;
+        assert!(asked() > before);
+        model.make(leader..=leader, Health::Sound).await;
+        outcome.await.unwrap();
+    }
+    assert!(asked() <= before + 4, "{} questions", asked() - before);
+}

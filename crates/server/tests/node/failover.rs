@@ -50,26 +50,6 @@ async fn a_paused_leader_is_left_and_its_late_copies_do_nothing() {
     assert_numbered(&trio.store, 101);
 }
 
-/// Each silence of the leader is long enough to make the client look for a successor.
-#[tokio::test]
-async fn a_slow_leader_does_not_make_its_clients_poll_the_others() {
-    let trio = Trio::start(0, &Arc::default()).await;
-    let client = trio.client(0, Config::default());
-    client.commit(numbered(0)).await.unwrap();
-    let started = std::time::Instant::now();
-    for number in 1..=10 {
-        trio.proxy(0).set(Flow::Frozen);
-        let outcome = client.commit(numbered(number));
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        eventually("a follower has been asked", async || trio.proxy(1).carried() > 0).await;
-        trio.proxy(0).set(Flow::Open);
-        outcome.await.unwrap();
-    }
-    // A connection, a question, and a held call that is renewed every five seconds.
-    let allowed = 1500 + 150 * started.elapsed().as_secs();
-    assert!(trio.proxy(1).carried() < allowed, "{} bytes", trio.proxy(1).carried());
-}
-
 #[tokio::test]
 async fn a_held_locate_ends_with_news_and_not_with_a_commit() {
     let trio = Trio::start(0, &Arc::default()).await;

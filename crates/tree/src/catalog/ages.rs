@@ -131,6 +131,13 @@ impl Ages {
         }
     }
 
+    /// What they were at least, `span` before their last reading.
+    pub fn earlier_by(mut self, span: Duration) -> Self {
+        let span = u64::try_from(span.as_micros()).unwrap_or(u64::MAX);
+        self.stopwatch.elapsed = self.stopwatch.elapsed.saturating_sub(span);
+        self
+    }
+
     /// The least age that commit `seq` had at the last [`advance`](Self::advance).
     pub fn of(&self, seq: Seq) -> Duration {
         Duration::from_micros(self.micros_of(seq))
