@@ -634,7 +634,7 @@ so a bug that touches two areas stands under only one.
 - [2004](2004-replay-after-a-lost-historys-dump-applies-twice.md) After a cluster's restore, a group that is brought forward again gets replays twice
 - [2012](2012-test-of-a-slow-leader-fails-under-load.md) The test of a slow leader failed on a crowded machine
 
-## Feeds and observers (89)
+## Feeds and observers (90)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -725,8 +725,9 @@ so a bug that touches two areas stands under only one.
 - [1976](1976-feed-behind-a-proxy-waits-for-ever-for-a-silent-node.md) Behind an HTTP/2 proxy, feeds, snapshots and dumps wait for ever for a silent node
 - [1979](1979-old-cursor-of-other-lanes-gets-no-snapshot.md) A cursor that 0.6.0 has given takes new lanes with no snapshot, and says `caught_up`
 - [2009](2009-dead-partitions-snapshots-take-a-gateways-turns.md) A dead partition's snapshots take a gateway's turns and room from sound groups
+- [2015](2015-waiting-snapshots-poll-every-partition.md) Each snapshot that waits for a gateway's turn polls every partition
 
-## Moves and retirement (79)
+## Moves and retirement (80)
 
 - [113](113-moved-lone-node-loses-commits.md) The manual's move of a lone node lost commits
 - [320](320-unreadable-map-revives-a-superseded-node.md) A passing read error of the map revived a superseded node
@@ -807,6 +808,7 @@ so a bug that touches two areas stands under only one.
 - [1907](1907-deleting-timed-keys-in-a-move-deposes-leaders-without-end.md) One commit that deleted many timed keys in a move deposed the target's leaders without end
 - [1941](1941-script-asks-before-names-take-their-room.md) A script asks before moved names take their room
 - [1950](1950-moved-groups-commits-wait-for-its-silent-old-partition.md) A moved group's commit ended unknown if its old partition had fallen silent
+- [2017](2017-retired-leader-keeps-values-under-a-short-history.md) A retired leader keeps its values if `--history` is under ten seconds
 
 ## Retries (70)
 

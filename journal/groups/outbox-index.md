@@ -82,7 +82,7 @@ A commit with no letter and no rule does no new work. A letter has one more put,
 The second run had the last column's change, and nothing else that should matter here. So the p99's difference is noise, and that row is not settled.
 
 **The idle leader's first miss was blamed on the review of kept letters, and then on the scrub.** A profile at two million groups showed the store's own flushes. In the second run they took 0.16 cores for the first 10 s, and had then ended.
-The benchmark now judges the fifth spell of 10 s, and prints them all. About 0.02 cores of what is left are on the thread that reviews kept letters.
+The second run judged only the fifth spell of 10 s. The benchmark now judges the worst after the first, and has not been run so. About 0.02 cores of what is left are on the thread that reviews kept letters.
 
 **The erasure's miss is bug 2001.** The memory's margin is thin, and its peak came while the million letters were delivered, which took 116 s.
 

@@ -388,3 +388,45 @@ A first try met the guard on letters by pausing the sender. That cannot work, si
 **Still weak:** `testing/tenants` excuses a shed commit without checking that its client was overloaded.
 
 `a_slow_leader_does_not_make_its_clients_poll_the_others` moved to the client's model, where it counts questions and not bytes (bug 2012).
+
+## From 8c068549 to 71866e87
+
+A model that wrote none of these changes read them, the older ones that nobody had read, and the changes to the manual. It ran no test. A star marks a change that its author had not listed.
+
+| Test or promise | Change | Verdict |
+|---|---|---|
+| `stuck/a-storm-of-names-and-addresses` (1484) | Stores on tmpfs and cores of its own. It must now pass | **Easier conditions, and closed too soon.** It can fail CI again, which is stricter. But it has no real syncs now, and tmpfs was tried and undone before, since it stalled there too. That stall and the miss after a fault were never explained, and are in no list |
+| `stress/many_groups.py`\* | After two misses, an idle leader is judged 40 to 50 s after the last write, where it was 10 to 20 | **Weaker,** and not needed: the second run held in the first window. The p99 missed once, held on a rerun, and is in no list |
+| Its small form\* | Watches for 3 s, where it was 10 | Slightly weaker. CI runs neither form |
+| `memory.rs`, "the most gets"\* | 100,000 gets for 200,000, and then of an empty shard | **Weaker.** It is at half of the limit, and finds no key. Bug 1823 read keys that exist, and its script has left CI |
+| `memory.rs`, held deletes\* | 24 values of 1 MiB, for three of 8 | The same bytes, and the load of 1825. Held values of the largest size are no longer tried, and no reason is given |
+| `bugs.toml`\* | The scripts of most closed bugs left CI | **Weaker** for 1821, 1825, 1869, 1871 and 1892. No test in CI now judges the peak under their loads. For the others it is the usual rule |
+| `lose/backup-by-hand-goes-under-an-unmounted-volume` | The point on a third disk is in `fstab` | Stricter for that point. **Weaker** for the folders beneath it, which had to be refused with no such entry. No script has that case now |
+| `a_copy_that_only_just_keeps_up_with_its_feed_is_cancelled` | Its empty commits are quick | **Slightly weaker.** The fix of 1258 changed the old load's result, and no test has that load now |
+| The script of 1807 | The operator wipes a second node, and grows again | **Weaker** than its finder's, by the stated cost of that fix |
+| The script of 1974 | Follows a new step 1 | **A changed instruction, and no changed code.** A backup by hand still restores no pool. The way that the manual now gives is tested whole |
+| `stuck/crowd-never-recovers-from-a-pause`\* | Finds the leader before the load, and no longer at the fault | **Slightly weaker.** After an election in between, its fault hits a follower |
+| `a_proxys_own_bytes_are_no_sign_of_its_node` | One call may fail | **Slightly weaker.** Any error passes, where the race explains one |
+| `malformed_frames_are_refused` | No count of parts | **Slightly weaker.** It could require either of the two counts |
+| promises `three-catalogue` | Waits for the status check | **Slightly weaker** in that the list no longer has to come within 11 s. Stricter on the status |
+| The rig's "dirty only" | No write is excused | Stricter in the rest that it judges. But the last may end 20 s later, and a missing first one fails nothing. Late checkpoints or elections in both rests used to fail, and now pass |
+| `testing/upgrade` | No commit or move may fail, but one move for each restart of a lone node | Stricter: the old storm judged no move, and the manual has that exception. The excuse is not tied to the time of a restart. CI does not run `absent` |
+| The expected failure of 1906 | A count of operations | Rightly replaced, though nothing in CI bounds a flood's time |
+| The scripts of 1808 and 1809 | Steps of `testing/kubernetes` | As strict. The mending upgrade no longer waits until the first job runs |
+| The expected failure of 1096 | Four callers, for one | It shows the same bug. One caller still passes the bound, so its fix must hold for both |
+| `wrong/short-outage-sets-the-timers-clock-back dead`\* | The leader is paused, where it was killed | Right, since a kill does not show 1992 |
+| `stuck/large-node-stays-behind-after-a-crash`\* | The last three seconds must be quick, where any one had to be | Stricter |
+| `control-sim`'s losses, refusals, ledger and operator | Narrower excuses, and two false alarms are gone | Stricter. A commit counts as saved anew only after a later try and a loss that covers it |
+| `testing/gateway`, `testing/production`, `testing/kubernetes`, promises `budgets`, `keyed`'s orders, the controller's bad disk, close pauses, and the two new scripts of letters and timers | More is required | Stricter |
+| The script of 1188, `a_region_that_could_not_take_over_is_refused`, and `test_a_group_is_found_though_the_partition_that_it_left_is_dead` | A retry or a crutch is gone | Stricter |
+| `the_lease_is_short_only_while_there_are_standbys`, `a_fetch_gains_on_logs_that_grow_faster_than_its_rate`, and `an_overwritten_equal_value_gets_the_dumps_timer` | A new scene, with their fixes | Stricter together with the new tests beside them, which have the old scenes |
+| `a_late_replay_after_its_groups_restore_sends_no_letter_again`, `a_snapshot_of_some_lanes_does_not_stand_for_that_of_others`, and `mail.rs` | A second restore, a reset, and a check of the index | Stricter |
+| `each_of_several_restores_leaves_the_keys_that_its_moment_had`, `rounds.rs`, and the users of `--plain` | A new record, argument or flag | As strict |
+| The tests of 1741 and 1968, and TypeScript's test of timers | Their setups | As strict |
+| The scripts of 1792, 1894 and 1940, a planted bug of leases, the client's model and its tests of overload, and `what_is_encoded_last_may_be_missing`\* | A new case, or a port | As strict |
+| Known issues 1199 and 1096\* | Large requests "can add up to 136 MiB too". 1096 has lost its figure | **A sentence for the rest of 1821,** which is closed. The script of 1199 sends commits of 8 kB, so no test shows it |
+| The manual on the catalogue\* | Commits "never" waited for it. Now they do not, unless a member is lost too | **Narrower** in words. Leases already did that |
+| The manual on regions and restores\* | A lone standby needs `--off`. After more kinds of load a repeat is *unknown*, or its letter is kept under `undelivered/`. A restore during the upgrade ends no key | **Narrower,** as the costs of fixes. Each refuses or says *unknown*, and none excuses a wrong answer. That a new key sends a letter again is left to a warning (2003) |
+| The guarantees, and the manual on gateways and observers | Exceptions have shrunk | Stricter |
+
+Since then the scripts of 1869, 1871 and 1892 are in CI again, and `many_groups.py` judges the worst of its last four spells. Leads 2018 to 2020 have what no list had.

@@ -319,5 +319,13 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 1984 | [a planned switch](../bugs/1984-far-client-is-held-to-one-window.md) | A switch at 25,000 commits/s failed requests of four clients. One cause is fixed, which alone does not explain that run |
 | 2010 | the control simulation | In 1 of 40 seeds with no catalogue (`--replay 55 --episodes 2 --only force-recover,replace --kind bare`), a forced recovery's sole survivor restarted while a node that had been replaced before it ran. `status` advises `cluster confirm`, which refuses and asks for `force-recover --keep`. The simulated operator does not give that there, so its replacement never ends. Whether the refusal is needed is not traced |
 | 2006 | `testing/upgrade storm` | Once, a paused node of 0.6.0 was gone when the storm woke it, with no line in its log or the kernel's. Its exit status was not kept. The shell that had started the run ended in that second, so a signal from outside is likely. It is not traced |
-| 1969 | CI | The script of 1906 held once, probably since CI's build of 0.6.0 is barely optimized. It needs a measure that does not depend on that build |
 | 2007 | the fix of 1871 | While every expiry weighed as a range delete (`7ff1694d`), two simulations failed: `nor_two_bad_moments` had a second election, and the repair in `a_disk_may_be_lost_during_a_repair` did not begin within 1 s at seed 5. That change only moves flushes. They pass now that a log's first 64 expiries weigh as before, but neither failure was traced |
+| 2018 | a second reader | The script of 1484 once stalled on tmpfs, and once missed after a fault. Slow syncs explain neither, and 44 runs since have shown none. It now runs on tmpfs |
+| 2019 | [five million groups](../groups/outbox-index.md) | Beside a dead partition, others' p99 was 2.04 times its usual in one run of two, against a limit of 2 |
+| 2020 | the fix of 1821 | By reading, messages that are being received can take 136 MiB, which alone can pass a small node's bound. So can many feeds of 201,000 lanes |
+| 2021 | the fixes of loads and letters | After `erase`, one stray write and a plain `load`, a replayed letter was dropped. Done to the sender, a late replay doubled it. Each was seen once |
+| 2022 | the fixes at the limits | A lone snapshot of values of 8 MB ends as `overloaded` in an idle gateway of 64 MiB, so it may never finish |
+| 2023 | the same | A feed with `max_stale` cannot start or resume while the home region is lost, though gets work |
+| 2024 | the work on 1998 | With 10,000 clients, a call for a leader's `status` took 6 to 16 s |
+| 2025 | the clients | 1,000 clients that started together on the nodes' own four cores mostly failed for 30 s, with 47,000 dials. On other cores none failed |
+| 2026 | the core | Storms took a node up to 18 MiB over its bound, before room was taken in one place. A range delete that matches nothing writes, even with `skip_unchanged` |

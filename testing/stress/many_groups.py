@@ -175,10 +175,10 @@ def watch() -> tuple[float, float]:
 
 
 def idle_cores(spells: int = 1) -> float:
-    """In the last of so many. A store goes on flushing for a while after many writes."""
+    """The most in any but the first of so many. A store goes on flushing after many writes."""
     os.kill(load.pid, signal.SIGSTOP)
     try:
-        return [watch()[0] for _ in range(spells)][-1]
+        return max([watch()[0] for _ in range(spells)][min(1, spells - 1) :])
     finally:
         os.kill(load.pid, signal.SIGCONT)
 
