@@ -14,6 +14,7 @@ import statistics
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from pools import Pool
 
@@ -38,7 +39,7 @@ for feed in feeds:
 
 
 def cores(children):
-    fields = (open(f"/proc/{it.pid}/stat").read().split()[13:15] for it in children)
+    fields = (Path(f"/proc/{it.pid}/stat").read_text().split()[13:15] for it in children)
     return sum(int(it) for pair in fields for it in pair) / os.sysconf("SC_CLK_TCK")
 
 
