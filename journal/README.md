@@ -216,6 +216,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [crowds-on-many-machines](clients/crowds-on-many-machines.md) | 1,000 clients of 300 partitions, and of a busy one, over a real network |
 | [conveniences](clients/conveniences.md) | Transactions, conflicts' fields, listings and a feed that keeps a copy |
 | [gateway](clients/gateway.md) | HTTP for any language, within a bound on memory |
+| [gateway-room](clients/gateway-room.md) | How snapshots take turns, and stuck commits leave room for others |
 | [one-request-fails-alone](clients/one-request-fails-alone.md) | Keeping a request that no node would take out of a shared stream |
 | [idempotency-keys](clients/idempotency-keys.md) | Retries through any gateway, and why a conflict is saved |
 | [python-client](clients/python-client.md) | One logic for the blocking and the async client |

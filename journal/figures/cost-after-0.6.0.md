@@ -51,3 +51,17 @@ If that cost is real, these are guesses from the diff, and nothing was profiled:
 - In `crates/server/src/net/http2.rs`, `serve` now reads the clock each time that a connection is polled.
 
 These loads do not aim at the paths that changed most, such as keys with timers and preserved deletes, so they say little of what those cost.
+
+## The fixes of stalls and memory
+
+`8c068549` against `42aaecee`, in turn, on a quiet machine of 32 AMD EPYC cores, with `testing/production`. Each build had its own generator. Nothing failed, and no answer was wrong.
+
+| Setting | Build | p99, ms | Reads' p99 | Leader's CPU, µs a commit | Client's, µs a request |
+|---|---|---|---|---|---|
+| `4:customer:25000`, 1,000 clients, 30 s | Before | 8.2†, 7.9, 7.4 | 8.4, 8.5, 7.3 | 108, 105, 103 | 52, 48, 46 |
+| | After | 8.1, 7.5, 8.1 | 9.0, 7.0, 9.2 | 109, 104, 108 | 52, 45, 51 |
+| `2:customer:40000:few`, 12 s | Before | 9.9, 9.1, **14.5** | 6.6, 5.7, 6.2 | 32, 31, 30 | 11, 11, 11 |
+| | After | 8.5, 9.7, **12.8** | 6.4, 6.0, 6.7 | 31, 30, 33 | 11, 11, 12 |
+
+The ranges overlap in each column. Both misses come from a new store's first seconds, after which the p99 was under 6.5 ms.
+These loads have no letters, timers, feeds, gateway or large values, so they say nothing of what the fixes cost there.
