@@ -726,6 +726,7 @@ so a bug that touches two areas stands under only one.
 - [1979](1979-old-cursor-of-other-lanes-gets-no-snapshot.md) A cursor that 0.6.0 has given takes new lanes with no snapshot, and says `caught_up`
 - [2009](2009-dead-partitions-snapshots-take-a-gateways-turns.md) A dead partition's snapshots take a gateway's turns and room from sound groups
 - [2015](2015-waiting-snapshots-poll-every-partition.md) Each snapshot that waits for a gateway's turn polls every partition
+- [2014](2014-slow-readers-keep-the-room-of-large-commits.md) Slow readers keep the room in which others' commits are received
 
 ## Moves and retirement (80)
 
@@ -1195,7 +1196,7 @@ so a bug that touches two areas stands under only one.
 - [1942](1942-overload-in-bursts-is-not-shed.md) An overload that came in bursts was not shed until the queue was full
 - [1951](1951-idle-stream-keeps-a-closed-stores-memory.md) An idle commit stream kept a closed store's memory and deleted files
 
-## The network (23)
+## The network (24)
 
 - [58](058-slow-links.md) Slow links carried each batch five times, or never
 - [70](070-connections-take-descriptors.md) Connections within their limit took the store's descriptors
@@ -1220,6 +1221,7 @@ so a bug that touches two areas stands under only one.
 - [1952](1952-first-commit-on-a-forgotten-connection-stalls.md) A first commit on an idle connection that a firewall has forgotten takes 4 s
 - [1977](1977-stale-reads-behind-a-proxy-never-leave-a-silent-node.md) Behind an HTTP/2 proxy, a client with `max_stale` stays with a paused copy
 - [2000](2000-a-test-races-the-end-of-its-connection.md) A test raced the end of its connection
+- [2016](2016-large-commits-arrive-one-link-at-a-time.md) Large commits arrive one link at a time, and a near one waits behind all far ones
 
 ## The store and its disk (137)
 

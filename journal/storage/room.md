@@ -9,9 +9,10 @@ Room is taken first. The uses are listed in one order, and a holder waits only f
 
 | Use | Taken before | Its holders wait for |
 |---|---|---|
+| `Batches` | a slow reader's message leaves the room that it was received in. Nobody waits for it | their callers |
 | `Readers` | an answer of over a few MiB is built | their callers |
 | `Queries`, `WidestQueries` | a query of over 1,024 parts is decoded | the node |
-| `Arrivals` | a stream's commit of over 2 MiB is read from its socket | its sender, unless that is slow, and its turn |
+| `Arrivals` | a stream's commit of over 2 MiB is read from its socket | its sender for at most 250 ms, and its turn |
 | `Work` | a read or a commit's errand meets a large block | the disk |
 
 Every caller's message passes `Meter::gather_framed`, every large answer `with_room`, and every errand that leaves its ring `run_alone`. Small commits and reads take none of this room.
@@ -47,3 +48,14 @@ That last one was decoded three times, and read from the cache and again from th
 
 Bug 1821 looked like a want of room for arriving commits, but with that room its leader still took 209 MiB. A trace of the heap showed that most of the messages had been answered long before, and were kept by one slice each.
 A charge that is tied to a message's bytes was therefore dropped: one such slice would have stopped all large commits.
+
+Two holders still waited at a caller's pace, and so stalled others (bugs 2014 and 2016). A sender counted as prompt at 4 MiB a second, but a rate bounds no wait: the largest message then takes 10 s. A time does.
+And a message of reads kept the room that it came in, the very design that the table above turns down. Again only the chosen cures were built.
+
+| Option | Why not |
+|---|---|
+| Count an arrival's time from when it asked | One slow sender would let the whole line in at once |
+| Charge a trickling message what has come | Two half-sent messages would fill the share again |
+| Let a message of reads go uncounted, as 0.6.0 did | Each slow stream would hold 40 MiB |
+| Keep reads to a part of the room for receiving | Slow readers would stop other readers |
+| Only end slow readers' streams when others wait | It would end some on a node with memory to spare, so they move to a share first |

@@ -18,9 +18,10 @@ use super::arrival::Arrival;
 use super::inflow::Inflow;
 use super::parts;
 use super::room::{Held, Holders, Rooms};
+use super::stay::Stay;
 
 /// A message up to this size needs no room, so it never waits behind a large one.
-const SMALL: usize = 16 << 10;
+pub(crate) const SMALL: usize = 16 << 10;
 
 /// One call's request body.
 pub(super) struct Meter {
@@ -37,13 +38,26 @@ pub(super) struct Meter {
     held: Option<Held>,
     /// Set for a stream of commits.
     pub arrival: Option<Arrival>,
+    /// Set for a stream of reads, which takes over each message's room.
+    pub stay: Option<Stay>,
 }
 
 impl Meter {
     pub fn new((call, body): (Uri, Inflow), rooms: &Arc<Rooms>, holders: &Holders) -> Self {
         let (rooms, holders) = (rooms.clone(), holders.clone());
         let (unread, prefix, remaining, held) = Default::default();
-        Self { body, call, rooms, holders, unread, prefix, remaining, held, arrival: None }
+        Self {
+            body,
+            call,
+            rooms,
+            holders,
+            unread,
+            prefix,
+            remaining,
+            held,
+            arrival: None,
+            stay: None,
+        }
     }
 
     /// The body of a call with one request, which holds its room until the body has ended.
@@ -53,14 +67,19 @@ impl Meter {
         })))
     }
 
-    /// A stream's next message. It holds its room until the one after is asked for.
+    /// A stream's next message. With no [`Stay`], it holds its room until the one after is asked for.
     pub async fn message(&mut self) -> Result<Option<Bytes>, Status> {
         self.held = None;
         match self.gather().await? {
             None if self.remaining > 0 || !self.prefix.is_empty() => {
                 Err(Malformed("it was cut short").into())
             }
-            message => Ok(message),
+            message => {
+                if let Some(stay) = &self.stay {
+                    self.held.take().into_iter().for_each(|held| stay.begin(held));
+                }
+                Ok(message)
+            }
         }
     }
 

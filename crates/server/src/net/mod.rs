@@ -17,6 +17,7 @@ mod parts;
 mod permit;
 mod room;
 mod silence;
+mod stay;
 mod streams;
 mod who;
 
@@ -44,8 +45,10 @@ use tower::Service as _;
 
 pub use access::Access;
 pub(crate) use arrival::Arrival;
+pub(crate) use intake::SMALL;
 pub(crate) use outgoing::{Carried, Label};
 pub use permit::Permit;
+pub(crate) use stay::Stay;
 pub(crate) use streams::{Framed, frame};
 pub(crate) use who::Who;
 
@@ -293,7 +296,9 @@ impl Front {
             }
             "/shardroot.v1.Store/ReadStream" => {
                 let origin = self.service.reader(caller.who.process(request.headers()));
-                let batches = counted(request, |it| Asked::ReadBatch(it));
+                let stay = Stay::default();
+                request.extensions_mut().insert(stay.clone());
+                let batches = (counted(request, |it| Asked::ReadBatch(it)), stay);
                 let (pump, replies) = self.service.read_stream(batches, origin, caller.who.clone());
                 tokio::spawn(pump);
                 streams::respond(replies)
@@ -352,6 +357,7 @@ impl Front {
         let (mut head, body) = request.into_parts();
         let mut meter = self.meter(&head.uri, body, caller);
         meter.arrival = head.extensions.remove();
+        meter.stay = head.extensions.remove();
         let messages = streams::encoded_requests(meter);
         let check = gate.map(|gate| Box::new(self.checker(gate, caller, head.uri)));
         messages.map(move |message| check.iter().try_fold(message?, |it, check| check(it)))

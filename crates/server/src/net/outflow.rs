@@ -64,6 +64,16 @@ impl Allowance {
         Self { left: Arc::new(Semaphore::new(size)), size }
     }
 
+    /// Whether any of it is taken.
+    pub fn is_used(&self) -> bool {
+        self.left.available_permits() < self.size
+    }
+
+    /// Frees those that wait for the caller of a stream that has ended, so that they drop what they hold.
+    pub fn waive(&self) {
+        self.left.add_permits(self.size);
+    }
+
     /// Waits only for this stream's own caller.
     pub async fn take_small(&self, memory: &Memory, bytes: usize) -> Room {
         match memory.try_charge(Use::Readers, bytes as u64) {

@@ -22,7 +22,7 @@ const LEAST_RATE: f64 = (16 << 10) as f64;
 /// A message that has held room for `PATIENCE`, and since come at fewer bytes a second, is slow.
 const SLOW_RATE: f64 = (4 << 20) as f64;
 /// How long to wait before asking again whether to give way.
-const PATIENCE: Duration = Duration::from_millis(250);
+pub(super) const PATIENCE: Duration = Duration::from_millis(250);
 
 pub(super) struct Rooms {
     main: Arc<Room>,
@@ -35,6 +35,8 @@ struct Room {
     /// One slow message may stay while others wait. Otherwise none would ever arrive over a network
     /// that is slow for all.
     slow_seat: Arc<Semaphore>,
+    /// So may one whose answers are read slowly. The largest message fits beside both.
+    reader_seat: Arc<Semaphore>,
 }
 
 /// How many of one connection's calls hold room.
@@ -51,12 +53,13 @@ pub(super) struct Held {
     room: Arc<Room>,
     bytes: OwnedSemaphorePermit,
     slow_seat: Option<OwnedSemaphorePermit>,
+    reader_seat: Option<OwnedSemaphorePermit>,
     since: Instant,
     _holder: Counted,
 }
 
 /// When a message that has had room `since` then, and of which so much was `received`, counts as slow.
-pub(super) fn slow_from(since: Instant, received: usize) -> Instant {
+fn slow_from(since: Instant, received: usize) -> Instant {
     since + PATIENCE + Duration::from_secs_f64(received as f64 / SLOW_RATE)
 }
 
@@ -72,14 +75,15 @@ impl Rooms {
             Err(_) => (&self.main, self.main.wait(length, holders).await?),
         };
         let (room, since) = (room.clone(), Instant::now());
-        Ok(Held { room, bytes, slow_seat: None, since, _holder: holders.add() })
+        Ok(Held { room, bytes, slow_seat: None, reader_seat: None, since, _holder: holders.add() })
     }
 }
 
 impl Room {
     fn new(bytes: usize) -> Arc<Self> {
-        let [bytes, slow_seat] = [bytes, 1].map(|permits| Arc::new(Semaphore::new(permits)));
-        Arc::new(Self { bytes, waiters: Counter::default(), slow_seat })
+        let [bytes, slow_seat, reader_seat] =
+            [bytes, 1, 1].map(|permits| Arc::new(Semaphore::new(permits)));
+        Arc::new(Self { bytes, waiters: Counter::default(), slow_seat, reader_seat })
     }
 
     /// Calls that wait can fill their connection's window. Another call on it that has room would
@@ -101,13 +105,29 @@ impl Room {
 }
 
 impl Held {
+    pub fn bytes(&self) -> usize {
+        self.bytes.num_permits()
+    }
+
+    /// Judges a whole message whose caller is slow to read its answers.
+    pub fn may_stay_unanswered(&mut self) -> Result<(), Status> {
+        self.slow_seat = None;
+        if self.room.waiters.is_zero() || self.reader_seat.is_some() {
+            return Ok(());
+        }
+        let why = "overloaded: the answers were read too slowly while others waited; ask again";
+        let seat = self.room.reader_seat.clone().try_acquire_owned();
+        self.reader_seat = Some(seat.map_err(|_| Status::unavailable(why))?);
+        Ok(())
+    }
+
     /// Waits for `more` of a message that lacks `remaining` bytes, unless it must give up its room.
     pub async fn await_more<F: Future>(
         &mut self,
         remaining: usize,
         more: F,
     ) -> Result<F::Output, Status> {
-        let received = self.bytes.num_permits().saturating_sub(remaining);
+        let received = self.bytes().saturating_sub(remaining);
         let mut due = slow_from(self.since, received);
         let (mut more, asked) = (pin!(more), Instant::now());
         loop {

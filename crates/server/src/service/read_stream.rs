@@ -23,7 +23,7 @@ use super::relay::is_damage;
 use super::replies::{HELD_BYTES, Outlet, lone_reply};
 use super::reply_queue::{Queued, ReplyQueue};
 use super::{Service, stopped};
-use crate::net::Who;
+use crate::net::{SMALL, Stay, Who};
 use crate::runtimes::{Arrivals, seldom};
 
 /// About what a query's task takes, besides its reads.
@@ -49,7 +49,7 @@ impl Service {
     /// What reads `messages`, which the caller must run, and their replies.
     pub fn read_stream<S: Stream<Item = Result<Bytes, Status>>>(
         self: &Arc<Self>,
-        messages: S,
+        (messages, stay): (S, Stay),
         origin: Origin,
         who: Who,
     ) -> (impl Future<Output = ()> + use<S>, Queued) {
@@ -69,11 +69,24 @@ impl Service {
                     let now = Instant::now();
                     arrivals.note(now);
                     let is_large = message.len() > HELD_BYTES;
-                    service.gather(Batch::new(message, now, &outlet).await?);
-                    if is_large {
-                        // It has the room that it was received in until the next is asked for.
-                        drop(outlet.unanswered.acquire().await);
+                    let has_room = message.len() > SMALL;
+                    let taken = async {
+                        service.gather(Batch::new(message, now, &outlet).await?);
+                        if is_large {
+                            // The stream's own room for batches does not cover it.
+                            drop(outlet.unanswered.acquire().await);
+                        }
+                        Ok::<_, Status>(())
+                    };
+                    if !has_room {
+                        taken.await?;
+                        continue;
                     }
+                    let behind = || {
+                        let store = service.replica.store().filter(|_| outlet.unread.is_used());
+                        store.map(|it| it.memory().clone())
+                    };
+                    Box::pin(stay.during(taken, behind)).await??;
                 }
                 Ok(())
             };
@@ -82,7 +95,10 @@ impl Service {
                 end = seldom(cut_short) => end,
                 end = gather_all => end,
             };
-            end.unwrap_or_else(|status| outlet.fail(status));
+            if let Err(status) = end {
+                outlet.fail(status);
+                outlet.unread.waive();
+            }
         };
         (pump, replies)
     }

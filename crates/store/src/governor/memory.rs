@@ -19,6 +19,8 @@ use crate::limits;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Use {
+    /// Large messages of reads whose callers are slow to take the answers. Nobody waits for this.
+    Batches,
     /// Reads, and their answers until those are sent.
     Readers,
     /// Changes that wait to be sent to watchers, and the chunks of dumps.
@@ -44,6 +46,7 @@ pub enum Use {
 impl Use {
     const COUNT: usize = Self::Keys as usize + 1;
     const ALL: [Self; Self::COUNT] = [
+        Self::Batches,
         Self::Readers,
         Self::Watchers,
         Self::Queries,
@@ -65,9 +68,11 @@ impl Use {
             }
             Self::Keys => (budget / 32).max(256 << 10),
             Self::Peers | Self::Letters => (budget / 8).max(4 << 20),
-            Self::Readers | Self::Watchers | Self::Queries | Self::WidestQueries => {
-                (budget / 16).max(4 << 20)
-            }
+            Self::Batches
+            | Self::Readers
+            | Self::Watchers
+            | Self::Queries
+            | Self::WidestQueries => (budget / 16).max(4 << 20),
             // Four threads can each have the largest value, and a little beside it.
             Self::Work => (budget / 16).max(5 * limits::VALUE_BYTES as u64),
         }

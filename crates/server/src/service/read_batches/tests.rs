@@ -69,8 +69,11 @@ impl Rig {
     fn call(&self, header: pb::Header) -> Caller {
         let ((requests, sent), who) =
             (mpsc::unbounded_channel(), Who::new(([127, 0, 0, 1], 1).into(), &[]));
-        let (pump, replies) =
-            self.service.read_stream(UnboundedReceiverStream::new(sent).boxed(), 0, who);
+        let (pump, replies) = self.service.read_stream(
+            (UnboundedReceiverStream::new(sent).boxed(), <_>::default()),
+            0,
+            who,
+        );
         tokio::spawn(pump);
         let caller = Caller { requests, replies: Box::pin(replies) };
         caller.send(header, [(0, get())]);
