@@ -102,7 +102,7 @@ async fn each_kind_of_request_at_its_limit_keeps_a_node_within_its_bound() {
     let reads: [(&str, Vec<Read>); 4] = [
         ("the largest answers", (0..8).map(large).map(get).collect()),
         ("the largest pages", (1..=2).map(whole).collect()),
-        ("the most gets", (0..TINY).map(|n| get((15, n.to_string()))).collect()),
+        ("the most gets", (0..TINY).map(|n| get((0, n.to_string()))).collect()),
         ("the most scans", (0..TINY).map(|_| Read::Scan(Scan::all(0).limit(1))).collect()),
     ];
     for (what, reads) in &reads {
