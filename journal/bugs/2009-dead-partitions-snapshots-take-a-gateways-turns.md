@@ -9,7 +9,7 @@ Caused by the fix of 1826. Promise: Q49, "A partition that is down holds up only
 
 **How it showed.** The snapshot of a group of one key in a sound partition fails, for about 30 s.
 After a kill it ends as "overloaded: its memory is full" (3 of 3). With `pause` it waits 30 s, and ends with "partition 1 gave no answer", a partition that it does not need (2 of 2).
-With `control` (killed before the callers come) it takes 0.0 s. So it does on /work/new4, with a kill and with a pause.
+With `control` (killed before the callers come) it takes 0.0 s. So it does on 8c068549, with a kill and with a pause.
 
 **Cause.** In `crates/client/src/groups/feed.rs`:
 1. The shared turns are one queue for all partitions. Each waiter of the dead partition keeps one for `ASK_TIMEOUT`, and a dump that had begun on a paused node keeps its own until its stream fails.

@@ -634,7 +634,7 @@ so a bug that touches two areas stands under only one.
 - [2004](2004-replay-after-a-lost-historys-dump-applies-twice.md) After a cluster's restore, a group that is brought forward again gets replays twice
 - [2012](2012-test-of-a-slow-leader-fails-under-load.md) The test of a slow leader failed on a crowded machine
 
-## Feeds and observers (90)
+## Feeds and observers (92)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -725,8 +725,9 @@ so a bug that touches two areas stands under only one.
 - [1976](1976-feed-behind-a-proxy-waits-for-ever-for-a-silent-node.md) Behind an HTTP/2 proxy, feeds, snapshots and dumps wait for ever for a silent node
 - [1979](1979-old-cursor-of-other-lanes-gets-no-snapshot.md) A cursor that 0.6.0 has given takes new lanes with no snapshot, and says `caught_up`
 - [2009](2009-dead-partitions-snapshots-take-a-gateways-turns.md) A dead partition's snapshots take a gateway's turns and room from sound groups
-- [2015](2015-waiting-snapshots-poll-every-partition.md) Each snapshot that waits for a gateway's turn polls every partition
 - [2014](2014-slow-readers-keep-the-room-of-large-commits.md) Slow readers keep the room in which others' commits are received
+- [2015](2015-waiting-snapshots-poll-every-partition.md) Each snapshot that waits for a gateway's turn polls every partition
+- [2028](2028-ended-slow-readers-keep-their-messages.md) A slow reader's stream that is ended keeps its message, so a node's memory grows by 90 MB a second
 
 ## Moves and retirement (80)
 

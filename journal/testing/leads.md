@@ -329,4 +329,6 @@ Each has a number, so that it is not forgotten. None is traced. One that gets a 
 | 2024 | the work on 1998 | With 10,000 clients, a call for a leader's `status` took 6 to 16 s |
 | 2025 | the clients | 1,000 clients that started together on the nodes' own four cores mostly failed for 30 s, with 47,000 dials. On other cores none failed |
 | 2026 | the core | Storms took a node up to 18 MiB over its bound, before room was taken in one place. A range delete that matches nothing writes, even with `skip_unchanged` |
+| 2029 | the record | Beside 24 slow readers of 32 MB messages that keep asking again, a commit of 3 MB waits 8 to 10 s. The fix of 2016 raised one peak from 210 to 332 MiB, against a bound of 384 |
+| 2030 | the same | During an upgrade from 0.6.0, a held counter can go unpreserved, and the manual does not say so |
 | 2027 | [the fix of 2016](../bugs/2016-large-commits-arrive-one-link-at-a-time.md) | With `SENDERS=8` that script's senders fill the 120 MiB for receiving, and the near commit waits 4 s, on 0.6.0 too. The manual allows it, but their links decide how long. A sender over 4 MiB a second never gives way there |

@@ -188,9 +188,16 @@ impl Service {
             }
         };
         let encode = |answer, len| lone_reply(store, tag, Ok(answer), len);
-        let answer =
-            with_room((store.memory(), Some(&outlet.unread)), (None, parts), attempt, encode).await;
-        outlet.send_answer((store, tag), answer).await;
+        let answered = async {
+            let room = (store.memory(), Some(&outlet.unread));
+            let answer = with_room(room, (None, parts), attempt, encode).await;
+            outlet.send_answer((store, tag), answer).await;
+        };
+        // It holds its whole message, which nothing counts once the stream has ended.
+        tokio::select! {
+            () = answered => {}
+            () = outlet.sender.closed() => {}
+        }
     }
 }
 
